@@ -8,6 +8,8 @@ An independent model tester lost commits whose results survived. The replay gave
 
 A second tester found three more causes: an unrelated imported ID that advances stream time, another partitioner, and an invalid timestamp whose ID recurs. They are refused too, the first two even if the replay would be exact. A restore now also compares misrouted rejections.
 
-**Open.** An import or a longer window that begins after `resume` has the same effect. Deriving the state from the results would end that, and was not attempted.
+**Third fix.** An import or a longer window that began after `resume` had the same effect, so a comparison has replaced all predictions. The command commits a digest of the results with the task's progress. The task adds each suppressed result to a second digest, and halts before its first new result unless they are equal. Imports wait for the replay, except those that explain a duplicate. A task that reads the output itself could name the first differing record, but cannot serve a restore whose output has other partitions.
 
-**Test.** `ResultAlignmentTest`, `ReplayRefusalTest`, `ReplayHazardsTest`, `RestoreReplayIT`.
+**Cost.** A replay needs feature level 3, and queries fail during it. A difference shows only at its end, and a repetition rebuilds the task in a temporary directory. If the lost commits had imported totals, only the decisions are compared.
+
+**Test.** `ReplayComparisonTest`, `ResultAlignmentTest`.

@@ -10,4 +10,8 @@
 
 **Tests.** `SlowReseedTest`.
 
-**Open.** The defaults still allow 60 s, and the records are still built on the heap. A longer default is refused by brokers with a lower `transaction.max.timeout.ms`. Streaming needs a writer that accepts a transaction in parts, which changes the workers' commit path; it was not attempted.
+**Second fix.** The writer now takes a transaction in parts, so the heap holds two records of 4 MiB. Workers do not use that call. The command asks the brokers for their longest transaction timeout. Several transactions were rejected, because an interrupted reseed would leave half a state that replaces every copy.
+
+`LargeReseedIT` runs with a heap of 64 MB. On one broker, a task of 1.9 GB (85 million IDs) was reseeded with a heap of 512 MB, after a killed attempt and with 80 s of broker pauses. The earlier code ran out of a heap of 400 MB.
+
+**Cost.** A killed command's transaction blocks the halted task's changelog until the next action or for 15 minutes. A task must still be written within the brokers' limit.
