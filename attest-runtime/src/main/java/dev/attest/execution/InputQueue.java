@@ -103,13 +103,15 @@ final class InputQueue implements Handover, AutoCloseable {
         return freshness != null ? fetched : new CoalescingCursor(fetched);
     }
 
-    /** Moves to the log start, before any record is fetched. */
-    void rewind() {
-        Objects.requireNonNull(freshness, "only a table is rewound").beginLoad();
+    /** Closes the cursor, before any record is fetched. */
+    void suspendFetches() {
         cursor.close();
-        batchStart = new InputPosition(LogReader.EARLIEST, NO_EPOCH);
-        batchEnd = batchStart;
-        markedOffset = batchStart.offset();
+        cursor = new HeldCursor(() -> 0);
+    }
+
+    /** Follows a {@link TableReload} that began at {@code reloadTimeMs} of the brokers' clock. */
+    void resumeFetches(long reloadTimeMs) {
+        Objects.requireNonNull(freshness, "only a table is reloaded").recordReload(reloadTimeMs);
         cursor = openCursor();
     }
 

@@ -153,8 +153,9 @@ public final class TableFreshness {
                 configuredRetentionMs > retentionMs ? context.queries().requestBrokerTimeMs() : null;
     }
 
-    void beginLoad() {
-        areGapsAccepted = true;
+    void recordReload(long startTimeMs) {
+        currentAsOfMs = startTimeMs;
+        areGapsAccepted = false;
     }
 
     boolean needsCheck() {

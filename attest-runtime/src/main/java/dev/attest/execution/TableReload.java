@@ -1,48 +1,64 @@
 package dev.attest.execution;
 
+import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.log.Cursor;
+import dev.attest.log.FetchedRecords;
 import dev.attest.log.InputGaps;
+import dev.attest.log.LogReader;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.ProcessingException;
+import dev.attest.program.RecordId;
+import dev.attest.runtime.Request;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.ScanPage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clears a materialized table whose gaps an operator has accepted, and loads it again from all its inputs. Meanwhile the
- * task does nothing else, and stream time stands still. An interrupted reload starts again.
+ * Repairs a materialized table whose gaps an operator has accepted: deletes each row that is the latest record of its key in
+ * none of the table's inputs. It reads them once per {@link #MAX_KEY_BYTES} of keys, and processes no record again. Meanwhile
+ * the task does nothing else. An interrupted reload starts again.
  */
-final class TableReload {
+final class TableReload implements AutoCloseable {
     private static final int STEP_SIZE = 256;
+    private static final long MAX_KEY_BYTES = 16 << 20;
+    private static final int KEY_OVERHEAD_BYTES = 64;
 
-    /** An input of the store, and the offset up to which it is loaded. */
-    private record Source(InputRunner<?, ?> input, long endOffset) {
-        boolean isLoaded() {
-            return Math.max(0, input.getQueue().getPosition().offset()) >= endOffset;
-        }
-    }
-
-    private final List<Source> sources = new ArrayList<>();
+    private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
     private final KeyValueSpec<?, ?> store;
     private final TaskScope scope;
-    private byte @Nullable [] nextKey = Scans.FIRST_KEY;
-    private boolean isNeeded;
+    private final ExecutionContext context;
 
-    TableReload(KeyValueSpec<?, ?> store, TaskScope scope) {
+    /** The keys of this pass that no earlier input has, and whether the current input has them so far. */
+    private final TreeMap<byte[], Boolean> keys = new TreeMap<>(Arrays::compareUnsigned);
+
+    private byte @Nullable [] nextKey = Scans.FIRST_KEY;
+    private long keyBytes;
+    private int inputIndex;
+    private @Nullable Request<Long> startTime;
+    private @Nullable Cursor cursor;
+    private FetchedRecords records = FetchedRecords.EMPTY;
+    private int recordIndex;
+    private long nextOffset;
+    private boolean isNeeded;
+    private boolean hasWritten;
+
+    TableReload(KeyValueSpec<?, ?> store, TaskScope scope, ExecutionContext context) {
         this.store = store;
         this.scope = scope;
+        this.context = context;
     }
 
-    void addInput(InputRunner<?, ?> input, InputProgress progress) {
-        InputPosition position = progress.positions().get(input.getTopic());
-        isNeeded |= isPending(progress, input.getTopic());
-        sources.add(new Source(
-                input,
-                position == null
-                        ? 0
-                        : Math.max(position.offset(), InputGaps.getFirstRequiredOffset(progress, input.getTopic()))));
+    void addInput(InputRunner<?, ?> input) {
+        isNeeded |= isPending(context.progress(), input.getTopic());
+        inputs.add(input);
     }
 
     static boolean isPending(InputProgress progress, String topic) {
@@ -51,57 +67,124 @@ final class TableReload {
     }
 
     boolean isComplete() {
-        return !isNeeded || (nextKey == null && sources.stream().allMatch(Source::isLoaded));
+        return !isNeeded;
+    }
+
+    /** Returns whether the latest slice needs a commit. */
+    boolean hasWritten() {
+        return hasWritten;
+    }
+
+    /** Returns {@code progress} without the request for this reload. */
+    InputProgress removeRequest(InputProgress progress) {
+        InputProgress result = progress;
+        for (InputRunner<?, ?> input : inputs) {
+            result = InputGaps.limitGaps(result, input.getTopic(), 0);
+        }
+        return result;
     }
 
     /** Returns whether it did any work. */
     boolean runSlice() {
-        if (nextKey != null) {
-            deletePage(nextKey);
-            return true;
+        if (startTime == null) {
+            // A reader has one cursor per partition.
+            inputs.forEach(input -> input.getQueue().suspendFetches());
+            startTime = context.queries().requestBrokerTimeMs();
         }
-        int recordCount = 0;
-        for (InputRunner<?, ?> input = selectInput(); input != null; input = selectInput()) {
-            input.processFirst();
-            // A slice ends with a batch, which bounds its bytes.
-            if (++recordCount == STEP_SIZE || input.getQueue().isEmpty()) {
-                break;
+        if (!startTime.poll()) {
+            return false;
+        }
+        hasWritten = inputIndex == inputs.size();
+        KeyValueBuffer entries = context.state().getKeyValueStore(StoreLayout.getName(store));
+        if (nextKey != null && keyBytes < MAX_KEY_BYTES) {
+            ScanPage page = entries.scanPage(nextKey, null, STEP_SIZE, 0);
+            page.entries().forEach(entry -> {
+                keys.put(entry.getKey(), false);
+                keyBytes += entry.getKey().length + KEY_OVERHEAD_BYTES;
+            });
+            nextKey = page.nextKey();
+        } else if (inputIndex < inputs.size()) {
+            return readInput(inputs.get(inputIndex));
+        } else if (!keys.isEmpty()) {
+            for (int count = 0; count < STEP_SIZE && !keys.isEmpty(); count++) {
+                entries.delete(keys.pollFirstEntry().getKey());
             }
+        } else if (nextKey != null) {
+            keyBytes = 0;
+            inputIndex = 0;
+        } else {
+            long startTimeMs = startTime.getResult();
+            inputs.forEach(input -> input.getQueue().resumeFetches(startTimeMs));
+            isNeeded = false;
         }
-        return recordCount > 0 || isComplete();
+        return true;
     }
 
-    /** Returns the input with the earliest record to load, or null if there is none or it may be unfetched. */
-    private @Nullable InputRunner<?, ?> selectInput() {
-        InputRunner<?, ?> earliest = null;
-        for (Source source : sources) {
-            InputQueue queue = source.input().getQueue();
-            boolean hasRecord = queue.fill();
-            if (source.isLoaded()) {
-                continue;
+    private boolean readInput(InputRunner<?, ?> input) {
+        if (cursor == null) {
+            cursor = context.reader()
+                    .openCursor(
+                            input.getQueue().getPartition(),
+                            new InputPosition(LogReader.EARLIEST, -1),
+                            context.wakeup());
+            nextOffset = 0;
+        }
+        if (recordIndex < records.size()) {
+            for (int endIndex = Math.min(records.size(), recordIndex + STEP_SIZE);
+                    recordIndex < endIndex;
+                    recordIndex++) {
+                byte[] key = findStoredKey(input.getBinding());
+                if (key != null) {
+                    keys.replace(key, records.getValueLength(recordIndex) != FetchedRecords.NULL_LENGTH);
+                }
             }
-            if (!hasRecord) {
+        } else if (cursor.getEndOffset() >= 0 && nextOffset >= cursor.getEndOffset()) {
+            keys.values().removeIf(Boolean::booleanValue);
+            inputIndex++;
+            close();
+        } else {
+            Cursor.Batch batch = cursor.poll();
+            if (batch == null) {
+                return false;
+            }
+            records = batch.records();
+            recordIndex = 0;
+            nextOffset = batch.next().offset();
+        }
+        return true;
+    }
+
+    /** Returns the current record's key as the store encodes it, or null if the record is bad and so has no row. */
+    private <K, V> byte @Nullable [] findStoredKey(Application.InputBinding<K, V> binding) {
+        String topic = records.getPartition().topic();
+        KeyValueSpec<K, V> table = Objects.requireNonNull(binding.findMaterializedStore());
+        byte[] bytes = records.copyKey(recordIndex);
+        try {
+            return bytes == null
+                    ? null
+                    : scope.callReadOnly(
+                            () -> scope.getStores()
+                                    .bind(table, table.keySerde())
+                                    .encode(binding.topic()
+                                            .keySerde()
+                                            .deserializer()
+                                            .deserialize(topic, records.readHeaders(recordIndex), bytes)),
+                            () -> "a key Serde of topic " + topic);
+        } catch (ProcessingException e) {
+            RecordId record = new RecordId(topic, scope.getPartition(), records.getOffset(recordIndex));
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            if (scope.getFailurePolicy().isPermanent(record, cause)) {
                 return null;
             }
-            if (earliest == null
-                    || queue.getFirstTimestampMs() < earliest.getQueue().getFirstTimestampMs()) {
-                earliest = source.input();
-            }
+            throw new ProcessingException(record, cause);
         }
-        return earliest;
     }
 
-    private void deletePage(byte[] from) {
-        KeyValueBuffer entries = scope.getEntries(StoreLayout.getName(store));
-        List<Map.Entry<byte[], byte[]>> page = entries.scan(from, null, STEP_SIZE, 0);
-        for (Map.Entry<byte[], byte[]> entry : page) {
-            scope.getTransaction().begin();
-            entries.delete(entry.getKey());
-            scope.getTransaction().commit();
-        }
-        nextKey = page.isEmpty() ? null : page.get(page.size() - 1).getKey();
-        if (nextKey == null) {
-            sources.forEach(source -> source.input().getQueue().rewind());
+    @Override
+    public void close() {
+        if (cursor != null) {
+            cursor.close();
+            cursor = null;
         }
     }
 }

@@ -92,8 +92,8 @@ final class TaskExecution implements Execution {
             KeyValueSpec<?, ?> table = binding.findMaterializedStore();
             if (table != null) {
                 reloadsByStore
-                        .computeIfAbsent(table.name(), name -> new TableReload(table, scope))
-                        .addInput(input, context.progress());
+                        .computeIfAbsent(table.name(), name -> new TableReload(table, scope, context))
+                        .addInput(input);
             }
         }
         reloads.addAll(reloadsByStore.values());
@@ -204,6 +204,9 @@ final class TaskExecution implements Execution {
 
     @Override
     public @Nullable Stall findInputStall(long nowMs) {
+        if (!reloads.isEmpty()) {
+            return new Stall(Stall.Cause.RESTORING, "a table is being compared with its topics", 0);
+        }
         Stall longest = null;
         for (InputRunner<?, ?> input : inputs) {
             longest = selectLonger(longest, input.getQueue().findStall(nowMs));
@@ -283,13 +286,18 @@ final class TaskExecution implements Execution {
 
     @Override
     public void close() {
+        reloads.forEach(TableReload::close);
         inputs.forEach(input -> input.getQueue().close());
     }
 
     private boolean reloadTable() {
-        boolean hasWorked = reloads.get(0).runSlice();
-        hasUndrainedWork |= hasWorked;
-        reloads.removeIf(TableReload::isComplete);
+        TableReload reload = reloads.get(0);
+        boolean hasWorked = reload.runSlice();
+        hasUndrainedWork |= reload.hasWritten();
+        if (reload.isComplete()) {
+            drainedProgress = reload.removeRequest(drainedProgress);
+            reloads.remove(0);
+        }
         return hasWorked;
     }
 
@@ -410,8 +418,7 @@ final class TaskExecution implements Execution {
         SortedMap<String, InputPosition> positions = new TreeMap<>(drainedProgress.positions());
         for (InputRunner<?, ?> input : inputs) {
             InputPosition position = input.getQueue().getPosition();
-            // The former positions make the next execution repeat an unfinished reload.
-            if (position.offset() != LogReader.EARLIEST && reloads.isEmpty()) {
+            if (position.offset() != LogReader.EARLIEST) {
                 positions.put(input.getTopic(), position);
             }
         }

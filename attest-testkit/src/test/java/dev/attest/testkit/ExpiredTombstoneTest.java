@@ -19,10 +19,12 @@ import dev.attest.recovery.Resume;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -186,6 +188,47 @@ class ExpiredTombstoneTest {
         writeRow("deleted", null);
         acceptGaps(new ResultPolicy(false, true, false));
         assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
+    }
+
+    @Test
+    void reloadRevivesNoExpiredRowAndRepeatsNoDeadLetter() {
+        var table = TABLE.withTimeToLive(Duration.ofMinutes(1));
+        Application application = Application.builder()
+                .addStore(table)
+                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                .setDeadLetterTopic("more-rows")
+                .addInput(
+                        Topic.of(
+                                "rows",
+                                Serdes.serdeFrom(Serdes.String().serializer(), (topic, bytes) -> {
+                                    if (bytes.length == 0) {
+                                        throw new IllegalArgumentException("the key is empty");
+                                    }
+                                    return new String(bytes, StandardCharsets.UTF_8);
+                                }),
+                                Serdes.String()),
+                        Processors.materialize(table))
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getOutput(OUTPUT)
+                                .emit(
+                                        "",
+                                        task.getKeyValueStore(table)
+                                                .scan(null, null)
+                                                .toList()
+                                                .toString()))
+                .build();
+        deployment.cluster.append(new ProducerRecord<byte[], byte[]>("rows", 0, 0L, new byte[0], new byte[0]));
+        deployment.sendToAll("input", "", 3_600_000);
+        deployment.deploy(application, 0);
+        deployment.killWorker(0);
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.deploy(application, 0);
+
+        acceptGaps(ResultPolicy.EXACT);
+
+        assertThat(joinRecord()).containsExactly("[]", "[new=2]");
+        assertThat(deployment.readValues("more-rows", 0)).as("dead letters").hasSize(1);
     }
 
     @Test
