@@ -36,7 +36,8 @@ public interface Scheduling {
             future.join();
             return null;
         } catch (CompletionException e) {
-            return String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            return Objects.requireNonNullElseGet(cause.getMessage(), cause::toString);
         }
     }
 }
