@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowedSetSpec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.ApplicationProgram;
@@ -22,6 +24,7 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,14 +83,53 @@ class MissingEvidenceTest {
 
     @Test
     void rolledBackInputThatIsRecreatedAtLevel1IsReadFromItsStart() {
+        assertRecreatedInputIsRead(() -> {});
+    }
+
+    @Test
+    @KnownBug("results of both topics")
+    void inputThatAnOlderReleaseRolledBackAtLevel1IsReadFromItsStart() {
+        assertRecreatedInputIsRead(() -> cluster.append(new ProducerRecord<byte[], byte[]>(
+                TOPICS.getControl().topic(), 0, 0L, "supplement/0".getBytes(UTF_8), null)));
+    }
+
+    @Test
+    @KnownBug("results of two IDs")
+    void setBehindAStageWaitsForEachSourceTaskBelowLevel3() {
+        holdLevel();
+        var seen = WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofSeconds(20));
+        for (int partition = 0; partition < TASK_COUNT; partition++) {
+            appendRecord(INPUT, partition, "first", 0);
+            appendRecord(INPUT, partition, "second", MINUTE_MS);
+        }
+
+        restartWorker(createBuilder()
+                .addStore(seen)
+                .addInput(
+                        INPUT,
+                        InputMode.UNTIMED,
+                        task -> record -> task.getOutput(ADDED).emit("key", record.getValue()))
+                .addRepartition(
+                        ADDED,
+                        Processors.deduplicate(seen, record -> record.requireValue(), Processors.forward(OUTPUT))));
+
+        assertThat(readResults()).isNotEmpty().as("results of two IDs").containsExactly("first", "second");
+    }
+
+    private void holdLevel() {
         var hold = new ControlWriter(cluster.connect(), TOPICS.getControl()).append(new ControlRecord.LevelHold());
         assertThat(scheduler.runUntil(hold::isDone, 10_000)).isTrue();
+    }
+
+    private void assertRecreatedInputIsRead(Runnable afterRollback) {
+        holdLevel();
         restartWorker(defineForwarding());
         appendRecord(ADDED, 0, "a", 0);
         restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
         assertThat(readResults()).containsExactly("a");
         restartWorker(defineForwarding());
 
+        afterRollback.run();
         cluster.createTopic(ADDED.name(), TASK_COUNT, 1 << 20);
         appendRecord(ADDED, 0, "b", 0);
         appendRecord(ADDED, 0, "c", 0);

@@ -197,7 +197,7 @@ public final class TestDriver {
         if (application.maxIdleDelay() != null) {
             return IDLE_QUIET_PERIOD_MS + stageCount * STAGE_QUIET_PERIOD_MS;
         }
-        return QUIET_PERIOD_MS + (application.windows().isEmpty() ? 0 : stageCount * STAGE_QUIET_PERIOD_MS);
+        return QUIET_PERIOD_MS + stageCount * STAGE_QUIET_PERIOD_MS;
     }
 
     private void crashWorker() {

@@ -15,6 +15,8 @@ import dev.attest.testkit.TestDriver;
 import java.time.Duration;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StageWithTimersTest {
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
@@ -73,8 +75,9 @@ class StageWithTimersTest {
                 .isEmpty();
     }
 
-    @Test
-    void setWaitsForTheBacklogOfEachSourceTask() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 2_048})
+    void setWaitsForTheBacklogOfEachSourceTask(int taskCount) {
         var seen = WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofSeconds(20));
         TestDriver driver = new TestDriver(
                 Application.builder()
@@ -85,8 +88,9 @@ class StageWithTimersTest {
                                 STAGE,
                                 Processors.deduplicate(seen, InputRecord::requireValue, Processors.forward(OUTPUT)))
                         .build(),
-                2);
-        for (int partition = 0; partition < 2; partition++) {
+                taskCount);
+
+        for (int partition = 0; partition < taskCount; partition++) {
             driver.sendToPartition(INPUT, partition, "key", "first", 0);
             driver.sendToPartition(INPUT, partition, "key", "second", 60_000);
         }
