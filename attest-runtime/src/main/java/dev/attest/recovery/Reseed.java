@@ -14,6 +14,7 @@ import dev.attest.store.engine.TaskInspector;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -126,7 +127,8 @@ public final class Reseed {
         if (isAheadOfResults && !isAtLastCommit && !policy.maySkip()) {
             log.printLine(
                     "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)
-                            + " is ahead of the results, which end at offset " + task.getEndOffset()
+                            + " is ahead of the results, which end at offset "
+                            + Objects.requireNonNull(task).getEndOffset()
                             + ". Use an older disk, or the log with set-aside. If neither has the task, --skip-results accepts this disk");
             return;
         }
