@@ -1,5 +1,7 @@
 package dev.attest.worker;
 
+import java.util.Collections;
+import java.util.function.LongSupplier;
 import dev.attest.changelog.UnreadInputSearch;
 import dev.attest.control.ControlView;
 import dev.attest.log.Topics;
@@ -25,6 +27,7 @@ final class StageDrain {
     private long deadlineMs = Long.MAX_VALUE;
     private long nextSearchMs;
     private boolean hasEnded;
+    private boolean hasReceiver;
 
     StageDrain(WorkerContext context, Scheduling scheduling) {
         this.context = context;
@@ -36,8 +39,14 @@ final class StageDrain {
                 .toList();
     }
 
-    /** Returns whether the worker may leave. */
-    boolean poll() {
+    /**
+     * Returns whether the worker may leave.
+     *
+     * @param handoverProgressMs when another worker's copy of one of the tasks last advanced
+     */
+    boolean poll(LongSupplier handoverProgressMs) {
+        // The receiver has the stages too, and can take much longer than the sources may wait.
+        hasReceiver |= deadlineMs != Long.MAX_VALUE && handoverProgressMs.getAsLong() > deadlineMs - TIMEOUT_MS;
         if (!hasEnded && (!isNeeded() || scheduling.hasReached(deadlineMs) || pollDrained())) {
             hasEnded = true;
             closeSearch();
@@ -49,7 +58,7 @@ final class StageDrain {
     }
 
     private boolean isNeeded() {
-        return !drainedTopics.isEmpty()
+        return !drainedTopics.isEmpty() && !hasReceiver
                 && context.monitor().isStarted()
                 && context.monitor().getFault() == null
                 && mayStopSources()
@@ -74,7 +83,8 @@ final class StageDrain {
     private boolean pollDrained() {
         if (deadlineMs == Long.MAX_VALUE) {
             deadlineMs = scheduling.getNowMs() + TIMEOUT_MS;
-            context.queries().setDraining(true);
+            // Stopping the sources helps only with topics that they write.
+            context.queries().setDraining(!Collections.disjoint(drainedTopics, context.program().getTopics().outputs()));
             postponeSearch();
         }
         if (search == null && scheduling.hasReached(nextSearchMs)) {

@@ -70,7 +70,7 @@ abstract class LoadedFleetTestBase {
                 scheduler,
                 scenario,
                 new SimulatedCluster(scheduler),
-                new PaymentsWorkload(scheduler, taskCount),
+                createWorkload(taskCount),
                 recorder);
         environment.cluster().createTopics(environment.getTopics(), taskCount, 1 << 20);
         recorder.addInvariant(event -> {
@@ -88,6 +88,10 @@ abstract class LoadedFleetTestBase {
 
     /** Called before the first event. */
     void addObservers() {}
+
+    Workload createWorkload(int taskCount) {
+        return new PaymentsWorkload(scheduler, taskCount);
+    }
 
     FeatureLevel getMaxFeatureLevel() {
         return FeatureLevel.LATEST;

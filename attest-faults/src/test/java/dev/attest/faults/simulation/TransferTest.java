@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.faults.simulation.workload.OrdersWorkload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -42,6 +43,7 @@ class TransferTest extends LoadedFleetTestBase {
     private int taskCount = TASK_COUNT;
     private long receivedBytes;
     private int responseCount;
+    private boolean hasStage;
     private int publishedCount;
     private int failedCount;
     private long lowestReplayedSequence = Long.MAX_VALUE;
@@ -49,6 +51,11 @@ class TransferTest extends LoadedFleetTestBase {
     @Override
     long getWriteBufferBytes() {
         return writeBufferBytes;
+    }
+
+    @Override
+    Workload createWorkload(int partitionCount) {
+        return hasStage ? new OrdersWorkload(scheduler) : super.createWorkload(partitionCount);
     }
 
     @Override
@@ -317,6 +324,26 @@ class TransferTest extends LoadedFleetTestBase {
         }
         assertThat(leaving.isAlive()).isFalse();
         assertThat(publishedCount).isEqualTo(taskCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppingOwnerProcessesInputDuringTheTransfer(boolean isStaged) {
+        hasStage = isStaged;
+        taskCount = 2;
+        startSource();
+        startTarget(getSourceBytes() / 70);
+        runFor(5_000);
+        WorkerProcess leaving = getMachine(0).getProcess();
+        getMachine(0).setEnabled(false);
+        leaving.requestStop();
+        runFor(10_000);
+        producer.stop();
+        runFor(3_000);
+
+        assertThat(leaving.getStatus().report().copies())
+                .hasSize(taskCount)
+                .allMatch(copy -> copy.phase() == PhaseName.RUNNING && copy.inputLag() == 0);
     }
 
     @ParameterizedTest
