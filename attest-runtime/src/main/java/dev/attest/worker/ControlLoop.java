@@ -217,7 +217,8 @@ final class ControlLoop extends Loop {
         if (context.monitor().poll()) {
             dispatcher.getSlots().forEach(TaskSlot::wakeHost);
         }
-        isLeaving = isStopRequested && drain.poll(() -> placement == null ? Long.MIN_VALUE : placement.pollHandoverProgressMs());
+        isLeaving = isStopRequested
+                && drain.poll(() -> placement == null ? Long.MIN_VALUE : placement.pollHandoverProgressMs());
         if (placement == null && !isLeaving && context.monitor().isStarted()) {
             placement = joinApplication();
         }

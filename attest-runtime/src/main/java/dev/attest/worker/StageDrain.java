@@ -1,15 +1,15 @@
 package dev.attest.worker;
 
-import java.util.Collections;
-import java.util.function.LongSupplier;
 import dev.attest.changelog.UnreadInputSearch;
 import dev.attest.control.ControlView;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.InputProgress;
 import dev.attest.task.WorkerContext;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,8 @@ final class StageDrain {
     }
 
     private boolean isNeeded() {
-        return !drainedTopics.isEmpty() && !hasReceiver
+        return !drainedTopics.isEmpty()
+                && !hasReceiver
                 && context.monitor().isStarted()
                 && context.monitor().getFault() == null
                 && mayStopSources()
@@ -84,7 +85,9 @@ final class StageDrain {
         if (deadlineMs == Long.MAX_VALUE) {
             deadlineMs = scheduling.getNowMs() + TIMEOUT_MS;
             // Stopping the sources helps only with topics that they write.
-            context.queries().setDraining(!Collections.disjoint(drainedTopics, context.program().getTopics().outputs()));
+            context.queries()
+                    .setDraining(!Collections.disjoint(
+                            drainedTopics, context.program().getTopics().outputs()));
             postponeSearch();
         }
         if (search == null && scheduling.hasReached(nextSearchMs)) {

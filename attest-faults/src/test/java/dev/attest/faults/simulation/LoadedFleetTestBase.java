@@ -67,11 +67,7 @@ abstract class LoadedFleetTestBase {
                 List.of(),
                 null);
         environment = new Environment(
-                scheduler,
-                scenario,
-                new SimulatedCluster(scheduler),
-                createWorkload(taskCount),
-                recorder);
+                scheduler, scenario, new SimulatedCluster(scheduler), createWorkload(taskCount), recorder);
         environment.cluster().createTopics(environment.getTopics(), taskCount, 1 << 20);
         recorder.addInvariant(event -> {
             if (event instanceof Event.Wiping wiping) {

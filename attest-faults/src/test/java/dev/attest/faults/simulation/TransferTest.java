@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.faults.simulation.workload.OrdersWorkload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -10,6 +9,7 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.EvidenceIsTrue;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
+import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.peer.PeerService;
 import dev.attest.runtime.TransferSettings;
