@@ -342,7 +342,7 @@ final class Memtable {
 
     private static long getTag(int prefix) {
         int bits = Math.max(1, prefix >>> 24);
-        return bits << 1 | (Integer.bitCount(bits) & 1);
+        return (long) bits << 1 | (Integer.bitCount(bits) & 1);
     }
 
     /**
