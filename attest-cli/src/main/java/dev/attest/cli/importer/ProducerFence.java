@@ -241,11 +241,6 @@ final class ProducerFence {
         return writesOutput && !namesOtherGroup && (hasPrefix || writesOffsets);
     }
 
-    private void reportUnfenced(String cause) {
-        reporter.accept("A paused instance of consumer group " + groupId + " may still be able to commit: " + cause
-                + ". Workers with --start-from-group halt if one does.");
-    }
-
     /** Returns no ID without the ACL Read on the partitions. */
     private Set<Long> listProducerIds(Supplier<List<TopicPartition>> partitions) {
         try {

@@ -9,6 +9,7 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
+import dev.attest.program.StageOffsets;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommittedRecord;
@@ -70,8 +71,8 @@ final class InputRecords {
     }
 
     static boolean hasPassed(InputProgress progress, RecordDecision decision) {
-        InputPosition position = progress.positions().get(decision.record().source());
-        return position != null && position.offset() > decision.record().position();
+        return StageOffsets.getProcessedOffset(progress, decision.record().source(), Integer.MAX_VALUE)
+                > Math.max(0, decision.record().position());
     }
 
     private @Nullable FetchedRecords readBatch(RecordId record) {

@@ -8,6 +8,7 @@ import dev.attest.Attest;
 import dev.attest.RunningWorker;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputMode;
 import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
@@ -115,6 +116,37 @@ class FailedRecordIT {
                     .containsExactlyInAnyOrder("first", "other task", "retried", "last", "after"));
             assertThat(readValues("letters")).containsExactly("copied");
             assertThat(countRemovals("SKIPPED")).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void operatorRemovesFailedRecordsOfABufferedStage() {
+        createTopics("staged");
+        failingValues.addAll(List.of("skipped", "copied"));
+        Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+        Topic<String, String> output = Topic.of("staged-output", Serdes.String(), Serdes.String());
+        AtomicInteger partition = new AtomicInteger();
+        sendValues(0, "first", "skipped", "copied", "last");
+        try (RunningWorker unused = startWorker(Application.builder()
+                .addOutput(output)
+                .addTimers(TimerSpec.of("unused", Serdes.String()), task -> (key, timeMs) -> {})
+                .addInput(
+                        Topic.of("staged-input", Serdes.String(), Serdes.String()),
+                        InputMode.UNTIMED,
+                        Processors.forward(stage))
+                .addRepartition(stage, task -> record -> {
+                    partition.set(task.getPartition());
+                    failIfListed(record.requireValue());
+                    task.getOutput(output).emit(record.getKey(), record.getValue());
+                })
+                .build())) {
+            waitForFailure("cannot handle skipped");
+            runAttest(0, "recover", "skip", "--partition=" + partition);
+            waitForFailure("cannot handle copied");
+            runAttest(0, "recover", "dead-letter", "--partition=" + partition, "--dead-letter-topic=staged-letters");
+
+            waitUntil(() -> assertThat(readValues("output")).containsExactly("first", "last"));
+            assertThat(readValues("letters")).containsExactly("copied");
         }
     }
 
