@@ -3,6 +3,7 @@ package dev.attest.faults.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
@@ -136,6 +137,21 @@ class DiskIsolationTest {
 
             process.directory.openTask(StoreProcess.IDENTITY);
             assertThat(operations).doesNotContain(Operation.SYNC_DIRECTORY, Operation.SYNC);
+        }
+    }
+
+    @Test
+    @KnownBug("operations on the task's thread")
+    void wipeSyncsNothingOnTheTaskThread() {
+        SimulatedFileSystem fileSystem = PopulatedDisk.create(1).disk().mount();
+        try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 2)) {
+            process.drainBackgroundWork();
+            List<Operation> operations = new ArrayList<>();
+            fileSystem.setFault((operation, path) -> operations.add(operation));
+
+            process.store.wipe();
+
+            assertThat(operations).as("operations on the task's thread").doesNotContain(Operation.SYNC_DIRECTORY);
         }
     }
 
