@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import java.util.UUID;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -59,7 +60,7 @@ final class ResumePoint {
     }
 
     void writeRowCount(long rowCount) throws IOException {
-        Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
+        Path temporary = path.resolveSibling(UUID.randomUUID() + ".import-progress.tmp");
         Files.writeString(temporary, prefix + rowCount + "\n");
         Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
     }
