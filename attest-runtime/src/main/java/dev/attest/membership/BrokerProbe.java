@@ -168,8 +168,12 @@ final class BrokerProbe {
             lastDirectProbes = directProbes.join();
         }
         SortedMap<Integer, Supplier<CompletableFuture<?>>> probes = new TreeMap<>(lastDirectProbes);
-        partitionsByLeader.forEach(
-                (id, partition) -> probes.put(id, () -> context.log().getOffsets(partition)));
+        // If the leaders are old, another broker can answer for the partition, so the broker must also answer itself.
+        partitionsByLeader.forEach((id, partition) -> probes.merge(
+                id,
+                () -> context.log().getOffsets(partition),
+                (direct, lookup) ->
+                        areLeadersNew ? lookup : () -> CompletableFuture.allOf(direct.get(), lookup.get())));
         brokers.keySet().retainAll(probes.keySet());
         probes.forEach((id, probe) -> {
             TopicPartition partition = partitionsByLeader.get(id);

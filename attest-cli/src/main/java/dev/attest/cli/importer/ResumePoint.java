@@ -1,6 +1,5 @@
 package dev.attest.cli.importer;
 
-import java.util.UUID;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
+import java.util.UUID;
 import org.apache.kafka.common.utils.Utils;
 
 /**

@@ -54,6 +54,8 @@ final class ModelApplication {
     /** The changelog's leaders, while they are not the preferred ones. */
     int[] actualLeaders;
 
+    List<Integer> directlyProbedBrokers = List.of();
+
     boolean hasPeerNetwork;
     int heartbeatCount;
 

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -240,10 +241,21 @@ final class ModelWorker extends Loop {
                         case "describeTopics" ->
                             ((CompletableFuture<?>) method.invoke(log, arguments))
                                     .thenApply(result -> application.replaceLeaders((LogDescription) result));
+                        case "createBrokerProbes" -> CompletableFuture.completedFuture(createBrokerProbes());
                         case "getSilenceMs" -> log.getSilenceMs() == 0 ? 0 : log.getSilenceMs() + silenceSkewMs;
                         default -> method.invoke(log, arguments);
                     };
                 });
+    }
+
+    private Map<Integer, Supplier<CompletableFuture<?>>> createBrokerProbes() {
+        Map<Integer, Supplier<CompletableFuture<?>>> probes = new TreeMap<>();
+        application.directlyProbedBrokers.forEach(broker -> probes.put(
+                broker,
+                () -> cutTimesMs.containsKey(broker)
+                        ? CompletableFuture.failedFuture(new LogException("unreachable", null))
+                        : CompletableFuture.completedFuture(null)));
+        return probes;
     }
 
     /** Returns a log whose appends to the control topic start {@link #controlAppendDelayMs} late. */

@@ -58,6 +58,20 @@ class UnreachableBrokerTest {
 
     @ParameterizedTest
     @MethodSource(SEEDS)
+    void findsACutBeforeTheOwnerHasDescribedTheNewLeaders(int seed) {
+        ModelApplication application = startApplication(seed, 3, 1);
+        application.directlyProbedBrokers = List.of(0, 1, 2);
+        ModelWorker victim = application.getOwner(6);
+        // Broker 2 no longer leads any partition that the workers ascribe to it.
+        application.cluster.setLeaders(partition -> partition == 6 ? 2 : partition % BROKER_COUNT % 2);
+        cutOff(application, victim, 2);
+
+        assertThat(application.waitUntil(() -> canEveryTaskAdvance(application)))
+                .isLessThan(4_000);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
     void buildsCopyOnAnotherWorkerIfThereIsNoStandby(int seed) {
         ModelApplication application = startApplication(seed, 6, 0);
 
