@@ -43,6 +43,7 @@ public final class Election {
     private LeaderHeartbeat latest = new LeaderHeartbeat(List.of(), 0, 0, 0, 0, List.of(), 0);
     private long readOffset = -1;
     private long readMs;
+    private long ownOffsetAtMajorityMs;
     private OptionalLong majorityOffsetMs = OptionalLong.empty();
     private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(-1L);
     private long selectedMs = Long.MIN_VALUE / 2;
@@ -77,15 +78,24 @@ public final class Election {
                 long ageMs = isFirstRead ? context.clock().getEpochMs() - next.epochMs() : 0;
                 readMs = nowMs - Math.max(0, Math.min(ageMs, timeoutMs));
                 // The records of the first read can have any age.
-                majorityOffsetMs = isFirstRead || next.majorityEpochMs() == 0
-                        ? OptionalLong.empty()
-                        : OptionalLong.of(next.majorityEpochMs() - nowMs);
+                updateMajorityOffset(isFirstRead ? 0 : next.majorityEpochMs(), nowMs);
             }
         }
         if (wasCoordinator != isCoordinator()) {
             LOGGER.info("Worker {} is {} the coordinator", context.worker(), wasCoordinator ? "no longer" : "now");
         }
         return previous.reportRequestId() != latest.reportRequestId();
+    }
+
+    /** If {@code majorityEpochMs} is 0, the last offset stays valid until this worker's wall clock is stepped. */
+    private void updateMajorityOffset(long majorityEpochMs, long nowMs) {
+        long ownOffsetMs = context.clock().getEpochMs() - context.clock().getMonotonicMs();
+        if (majorityEpochMs != 0) {
+            majorityOffsetMs = OptionalLong.of(majorityEpochMs - nowMs);
+            ownOffsetAtMajorityMs = ownOffsetMs;
+        } else if (Math.abs(ownOffsetMs - ownOffsetAtMajorityMs) > MajorityClock.TOLERANCE_MS) {
+            majorityOffsetMs = OptionalLong.empty();
+        }
     }
 
     private LeaderHeartbeat decodeRecord(Logged<ControlRecord.LeaderHeartbeatRecord> record) {
@@ -121,7 +131,7 @@ public final class Election {
                         || context.control().getTask(partition).isStandby(context.worker()));
     }
 
-    /** Returns the wall clock of most workers minus this worker's monotonic clock, if there is such a majority. */
+    /** Returns the wall clock of most workers minus this worker's monotonic clock, as of the last majority. */
     public OptionalLong getMajorityOffsetMs() {
         return majorityOffsetMs;
     }

@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 /** The wall clock on which most workers agree, or this worker's if there is none. Thread-safe. */
 public final class MajorityClock {
     /** Clocks that differ by at most this agree. It is far above the latency of a heartbeat. */
-    private static final long TOLERANCE_MS = 60_000;
+    public static final long TOLERANCE_MS = 60_000;
 
     private final Clock clock;
     private volatile OptionalLong offsetMs = OptionalLong.empty();

@@ -11,6 +11,7 @@ import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -23,6 +24,7 @@ class WorkerClockTest {
 
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
+    private final List<DriverWorker> workers = new ArrayList<>();
     private final long startMs = scheduler.getEpochMs();
 
     @Test
@@ -56,6 +58,18 @@ class WorkerClockTest {
         assertThat(owner.countCopies(PhaseName.RUNNING)).isEqualTo(1);
     }
 
+    @Test
+    void fastOwnerKeepsTheMajorityClockAfterACorrectWorkerStops() {
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + ERROR_MS);
+        startWorkers(ERROR_MS, 0, 0);
+        assertThat(processTimestamps(0, 240)).containsExactly(0L);
+
+        workers.get(2).kill();
+        scheduler.runFor(MINUTE_MS);
+
+        assertThat(processTimestamps()).containsExactly(0L);
+    }
+
     private DriverWorker startWorkers(long ownerOffsetMs, long... otherOffsetsMs) {
         ApplicationProgram program = new ApplicationProgram(
                 Application.builder()
@@ -87,6 +101,7 @@ class WorkerClockTest {
             }
         };
         DriverWorker worker = new DriverWorker(program, scheduler, clock, cluster, new SimulatedDisk(0));
+        workers.add(worker);
         scheduler.runFor(15_000);
         return worker;
     }
