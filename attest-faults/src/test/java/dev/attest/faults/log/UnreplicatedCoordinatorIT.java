@@ -150,23 +150,63 @@ class UnreplicatedCoordinatorIT {
 
     @Test
     void noRecordPrecedesTheReplicationOfItsPartitionsRegistration() {
+        loseRegistration(fixture.getOutput(0), () -> fixture.commit(writer, "2"));
+
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1", "2");
+    }
+
+    @Test
+    void transactionCommitsEverywhereAfterOnlyItsSecondRegistrationIsLost() {
+        fixture.waitFor(writer.appendRecords(List.of(createRecord(fixture.getChangelog(0), "part"))));
+
+        loseRegistration(fixture.getOutput(0), () -> fixture.commit(writer, "2"));
+
+        assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).containsExactly("1", "part", "2");
+        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1", "2");
+    }
+
+    @Test
+    void appendBeforeTheCommitWaitsForItsRegistration() {
+        TopicPartition changelog = fixture.getChangelog(0);
+
+        loseRegistration(changelog, () -> writer.appendRecords(List.of(createRecord(changelog, "part"))));
+        fixture.waitFor(fixture.commit(writer, "2"));
+
+        assertThat(fixture.readThroughBarrier(log, changelog)).containsExactly("1", "part", "2");
+    }
+
+    @Test
+    void partitionThatIsMissingFromTheWritersMetadataWaitsForItsRegistration() {
+        TopicPartition output = new TopicPartition("added-" + sessionId, 0);
+        getResult(admin.createTopics(List.of(new NewTopic(output.topic(), Map.of(0, List.of(0, 1))))).all());
+        MetadataBarrier.waitForBrokers(admin);
+        TopicPartition changelog = fixture.getChangelog(0);
+        fixture.waitFor(writer.appendRecords(List.of(createRecord(changelog, "part"))));
+
+        loseRegistration(output, () -> writer.commit(List.of(createRecord(output, "2")), List.of(createRecord(changelog, "2"))));
+
+        assertThat(fixture.readThroughBarrier(log, output)).containsExactly("2");
+    }
+
+    /** Coordinator 1 loads the unreplicated registration of {@code partition}, and coordinator 2 lacks it. */
+    private void loseRegistration(TopicPartition partition, Supplier<CompletableFuture<?>> startWrite) {
+        long endOffset = fixture.waitFor(log.getHighWatermark(partition));
         blockFollower();
         long logBytes = getLogBytes(1);
-        CompletableFuture<long[]> commit = fixture.commit(writer, "2");
+        CompletableFuture<?> write = startWrite.get();
         fixture.waitUntil(() -> getLogBytes(1) > logBytes);
         electCoordinator(1);
         waitForState(TransactionState.ONGOING);
 
-        assertNoSuccess(List.of(commit));
-        assertThat(fixture.waitFor(log.getHighWatermark(fixture.getOutput(0))))
-                .as("end of the output")
-                .isEqualTo(2);
+        assertNoSuccess(List.of(write));
+        assertThat(fixture.waitFor(log.getHighWatermark(partition)))
+                .as("end of %s", partition)
+                .isEqualTo(endOffset);
 
         electCoordinator(2);
         MetadataBarrier.waitForBrokers(admin);
         rules.forEach(ProxyRule::close);
-        fixture.waitFor(commit);
-        assertThat(fixture.readThroughBarrier(log, fixture.getOutput(0))).containsExactly("1", "2");
+        fixture.waitFor(write);
     }
 
     @Test

@@ -1,5 +1,11 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
+import dev.attest.recovery.CompleteTransaction;
+import dev.attest.recovery.Reseed;
+import dev.attest.recovery.DamagedLog;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,13 +81,61 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
     }
 
+    @Test
+    void lostRepairIsRepeatedOnlyByTheOperator() {
+        startWorkers(1, 0, 1, 5_000);
+        producer.stop();
+        runFor(10_000);
+        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        Machine machine = fleet.machines().get(0);
+        StateDisk earlierDisk = machine.getDisk().copy(1);
+        int countBeforeTear = countResults();
+        var transactionLog = environment.cluster().getTransactionLog();
+        transactionLog.tearTransaction(new SimulatedTransactionLog.Conflict(true, partition -> !partition.equals(changelog.getName())));
+        AtomicLong repairOffset = new AtomicLong();
+        transactionLog.tearTransaction(new SimulatedTransactionLog.Conflict(true, partition -> {
+            repairOffset.set(changelog.getLastStableOffset());
+            return false;
+        }));
+        producer.appendToAll();
+        assertThat(scheduler.runUntil(() -> countResults() > countBeforeTear, 20_000)).isTrue();
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        runFor(3_000);
+        int resultCount = countResults();
+
+        machine.replaceDisk(earlierDisk);
+        changelog.loseTail(repairOffset.get());
+        machine.setEnabled(true);
+        runFor(20_000);
+
+        assertThat(countResults()).as("results after the loss of the repair").isEqualTo(resultCount);
+        assertThat(fleet.listCopies(0))
+                .singleElement()
+                .satisfies(copy -> assertThat(copy.verdict().reason()).contains("has lost the record of"));
+        assertThatThrownBy(() -> resumeTask(ResultPolicy.EXACT)).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> runAction(log -> Reseed.writeCopies(log, List.of(0), StateDisk.DIRECTORY, RecoveryTestBase.REPEAT)))
+                .hasMessageContaining("complete-transaction");
+        runFor(3_000);
+        assertThat(countResults()).isEqualTo(resultCount);
+
+        runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
+        resumeTask(RecoveryTestBase.REPEAT);
+        runFor(20_000);
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+
     private void resumeTask(ResultPolicy policy) {
+        runAction(log -> Resume.clearHalts(log, List.of(0), policy));
+    }
+
+    private void runAction(Consumer<DamagedLog> action) {
         assertThat(new RecoverProcess(
                                 environment,
                                 fleet,
                                 new History(environment.workload(), 2),
                                 fleet.machines().get(0).getDisk())
-                        .runAction(log -> Resume.clearHalts(log, List.of(0), policy)))
+                        .runAction(action))
                 .isTrue();
     }
 
