@@ -71,6 +71,9 @@ public final class LostCommitCheck {
         return receiptCheck == null || receiptCheck.poll();
     }
 
+    /** Requires that {@link #pollReceipt} has returned true. */
+    public boolean hasLostReceipt() { return findReceiptEvidence().isPresent(); }
+
     private Optional<String> findReceiptEvidence() {
         return Optional.ofNullable(receiptCheck)
                 .map(ReceiptCheck::describeLoss)

@@ -173,7 +173,7 @@ final class MarkerComparison {
                 abortedParts,
                 "the transaction of " + transaction + " is torn: it has committed in " + committedPartitions
                         + " and aborted in " + abortedPartitions,
-                losses);
+                losses, /* receiptOrigin= */ null);
     }
 
     String describePosition() {

@@ -1,5 +1,7 @@
 package dev.attest.changelog;
 
+import org.jspecify.annotations.Nullable;
+import dev.attest.log.WriteReceipt;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
@@ -15,6 +17,7 @@ import org.apache.kafka.common.TopicPartition;
  * @param outputs the aborted output records that their partitions still hold
  * @param parts the parts of the commit record, if the changelog has aborted it
  * @param losses the output records that a repair would omit, one description for each partition
+ * @param receiptOrigin null unless the repair stores a {@link WriteReceipt}
  */
 public record Tear(
         TopicPartition changelog,
@@ -22,7 +25,14 @@ public record Tear(
         PackedRecords outputs,
         List<ProducerRecord<byte[], byte[]>> parts,
         String description,
-        List<String> losses) {
+        List<String> losses, WriteReceipt.@Nullable Origin receiptOrigin) {
+    /** Only the changelog shows that {@code outputs} are repaired, so its loss would otherwise repeat them. */
+    public boolean needsReceipt() { return !outputs.isEmpty(); }
+
+    public Tear withReceiptOrigin(WriteReceipt.Origin origin) {
+        return new Tear(changelog, transactions, outputs, parts, description, losses, origin);
+    }
+
     /** Throws a {@link LogDamageException} unless a repair gives every result exactly once. */
     public void requireExactRepair() {
         if (!losses.isEmpty()) {
@@ -32,6 +42,6 @@ public record Tear(
     }
 
     public TaskOutputs describeOutputs() {
-        return new TaskOutputs(changelog, outputs.countByPartition(), transactions, null);
+        return new TaskOutputs(changelog, outputs.countByPartition(), transactions, receiptOrigin);
     }
 }

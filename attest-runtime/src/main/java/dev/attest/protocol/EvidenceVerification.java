@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.log.WriteReceipt;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.LostCommitCheck;
@@ -108,9 +109,7 @@ public final class EvidenceVerification {
         }
         if (endAfterFinding == null) {
             awaited = "the comparison with its outputs";
-            if (check == null && outputEndRequests.values().stream().allMatch(Request::poll)) {
-                check = startCheck(barrier);
-            }
+            pollOutputEnds(barrier);
             if (check == null || !check.pollSearches(/* awaitsMarkers= */ true)) {
                 return Status.PENDING;
             }
@@ -147,6 +146,26 @@ public final class EvidenceVerification {
         }
         hasEnded = true;
         return Status.ENDED;
+    }
+
+    private void pollOutputEnds(PassedBarrier barrier) {
+        if (check == null && outputEndRequests.values().stream().allMatch(Request::poll)) {
+            check = startCheck(barrier);
+        }
+    }
+
+    /** Advances only the check of the task's {@link WriteReceipt}, and returns whether it has ended. */
+    boolean pollReceipt(PassedBarrier barrier) {
+        pollOutputEnds(barrier);
+        return check != null && groupOffsets.poll() && check.pollReceipt(groupOffsets.getResult(), changelogId);
+    }
+
+    /** Requires that {@link #pollReceipt} has returned true. If this is true, {@link #poll} ends with a finding. */
+    boolean hasLostReceipt() { return Objects.requireNonNull(check).hasLostReceipt(); }
+
+    /** Requires that {@link #pollReceipt} has returned true. */
+    WriteReceipt.Origin getReceiptOrigin() {
+        return new WriteReceipt.Origin(changelogId, Objects.requireNonNull(check).getBaseline().generation());
     }
 
     /** A result can be that of another task, whose {@link ControlRecord.SharedOutput} is below this end. */

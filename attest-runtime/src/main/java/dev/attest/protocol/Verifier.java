@@ -179,7 +179,7 @@ public final class Verifier {
                 passed, follower, definitions, offsets.getResult().start(), monitor.getDescription(), evidence);
     }
 
-    /** Returns true once the task is known to have no torn transaction. A repair ends the attempt, so that the next one verifies it. */
+    /** Returns true once the task has no torn transaction that it may repair. A repair ends the attempt, so that the next one verifies it. */
     private boolean pollTearCheck(PassedBarrier passed) {
         if (tearCheck == null) {
             CommitPoint last = follower.getCopy().getLastCommit();
@@ -194,6 +194,18 @@ public final class Verifier {
         if (tear != null) {
             if (repair == null) {
                 tear.requireExactRepair();
+                if (tear.needsReceipt()) {
+                    if (!evidence.pollReceipt(passed)) {
+                        isAwaitingBatches = false;
+                        waitFor("its write receipt in the consumer group");
+                        return false;
+                    }
+                    if (evidence.hasLostReceipt()) {
+                        // The lost records can include a repair. The evidence check halts the task.
+                        return true;
+                    }
+                    tear = tear.withReceiptOrigin(evidence.getReceiptOrigin());
+                }
                 LOGGER.warn(
                         "Task {}: {}. Committing its aborted records again",
                         changelog.partition().partition(),

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.log.WriteReceipt;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.Tear;
@@ -55,7 +56,7 @@ final class OperatorSession implements AutoCloseable {
         this(log, partition, /* acceptsLoss= */ false);
     }
 
-    /** With {@code acceptsLoss}, the repair of a torn transaction may omit the records that Kafka has deleted. */
+    /** With {@code acceptsLoss}, the repair of a torn transaction may omit the records that Kafka has deleted, or repeat a lost repair. */
     OperatorSession(DamagedLog log, int partition, boolean acceptsLoss) {
         this.log = log;
         changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
@@ -104,6 +105,9 @@ final class OperatorSession implements AutoCloseable {
         if (!acceptsLoss) {
             tear.requireExactRepair();
         }
+        if (tear.needsReceipt()) {
+            tear = addReceiptOrigin(tear, acceptsLoss);
+        }
         try {
             log.waitForResult("the repair of a transaction in " + changelog, session.commitRepair(tear));
         } catch (RuntimeException e) {
@@ -119,6 +123,22 @@ final class OperatorSession implements AutoCloseable {
                     + partition + "; run the command again");
         }
         return passBarrier();
+    }
+
+    /** A receipt whose record is lost is not replaced, because it is the evidence of that loss. */
+    private Tear addReceiptOrigin(Tear tear, boolean acceptsLoss) {
+        int partition = changelog.partition();
+        if (!LostCommits.hasLostReceipt(log, partition)) {
+            ControlRecord.Baseline baseline = log.getControl().getBaseline(partition);
+            return tear.withReceiptOrigin(new WriteReceipt.Origin(
+                    log.getSource().getIdentity(partition).changelogTopicId(), baseline == null ? 0 : baseline.generation()));
+        }
+        if (!acceptsLoss) {
+            throw new IllegalStateException("task " + partition + ": " + tear.description() + ", and " + changelog
+                    + " has lost later records, which can include its repair. 'attest recover complete-transaction'"
+                    + " commits its aborted results, which can repeat them");
+        }
+        return tear;
     }
 
     private PassedBarrier passBarrier() {

@@ -64,6 +64,27 @@ final class BatchSender {
         return partition == null ? null : "writing to " + partition + ": " + lastError;
     }
 
+    /** Blocks until the metadata has all {@code partitions}. */
+    void waitForMetadata(Collection<TopicPartition> partitions) throws InterruptedException {
+        long startMs = BrokerConnections.getNowMs();
+        for (TopicPartition partition : partitions) {
+            while (connections.getMetadata().fetch().partition(partition) == null) {
+                lastError = "the metadata lacks that partition";
+                pendingPartition = partition;
+                checkDeliveryTimeout(BrokerConnections.getNowMs() - startMs);
+                connections.refreshMetadata();
+                connections.poll(POLL_TIMEOUT_MS);
+            }
+        }
+        pendingPartition = null;
+    }
+
+    private void checkDeliveryTimeout(long elapsedMs) {
+        if (elapsedMs > config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG)) {
+            throw new TimeoutException("cannot write to " + pendingPartition + " within delivery.timeout.ms: " + lastError);
+        }
+    }
+
     /** Blocks until all {@code writes} are complete. After an exception, any of their batches can be in the log. */
     void sendAll(Collection<PartitionWrite> writes) throws InterruptedException {
         List<PartitionWrite> pending = new ArrayList<>(writes);
@@ -74,10 +95,7 @@ final class BatchSender {
         while (!pending.isEmpty()) {
             pendingPartition = pending.get(0).partition;
             long elapsedMs = BrokerConnections.getNowMs() - startMs;
-            if (elapsedMs > config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG)) {
-                throw new TimeoutException(
-                        "cannot write to " + pending.get(0).partition + " within delivery.timeout.ms: " + lastError);
-            }
+            checkDeliveryTimeout(elapsedMs);
             long backoffMs = retries.getRemainingMs();
             if (backoffMs == 0) {
                 sendRequests(pending);

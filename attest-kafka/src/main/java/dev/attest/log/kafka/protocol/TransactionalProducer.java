@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.Collection;
 import dev.attest.log.BatchSource;
 import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -185,7 +185,7 @@ public final class TransactionalProducer implements AutoCloseable {
     /** Begins the next transaction on {@code partitions}, for {@link #commit} to end. Returns false if none has a leader. */
     public boolean begin(Set<TopicPartition> partitions) throws InterruptedException {
         ProducerEpoch current = takeEpoch();
-        addPartitions(current, partitions, partition -> connections.findLeader(partition) != null);
+        addPartitions(current, partitions.stream().filter(partition -> connections.findLeader(partition) != null).toList());
         epoch = current;
         return !addedPartitions.isEmpty();
     }
@@ -206,6 +206,7 @@ public final class TransactionalProducer implements AutoCloseable {
         ProducerEpoch current = takeEpoch();
         Map<TopicPartition, PartitionWrite> writes =
                 encodeWrites(PackedRecords.concatenate(List.of(records)), current, appendedWrites);
+        addPartitions(current, writes.keySet());
         sender.sendAll(writes.values());
         appendedWrites.putAll(writes);
         epoch = current;
@@ -229,10 +230,7 @@ public final class TransactionalProducer implements AutoCloseable {
                 PackedRecords.concatenate(List.of(outputs, changelogRecords, indexes)), current, appendedWrites);
         appendedWrites.clear();
         long encodedMs = BrokerConnections.getNowMs();
-        addPartitions(
-                current,
-                writes.keySet(),
-                partition -> connections.getMetadata().fetch().partition(partition) != null);
+        addPartitions(current, writes.keySet());
         long addedMs = BrokerConnections.getNowMs();
         sender.sendAll(writes.values());
         Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
@@ -341,19 +339,20 @@ public final class TransactionalProducer implements AutoCloseable {
     }
 
     /**
-     * Registers the selected {@code partitions} durably. A leader would add its own, but accepts an answer from a coordinator's
+     * Registers {@code partitions} durably. A leader would add its own, but accepts an answer from a coordinator's
      * unreplicated state. If that is lost, the records never get a marker.
      */
     private void addPartitions(
-            ProducerEpoch transaction, Set<TopicPartition> partitions, Predicate<TopicPartition> isSelected)
+            ProducerEpoch transaction, Collection<TopicPartition> partitions)
             throws InterruptedException {
         List<TopicPartition> missing = new ArrayList<>();
         for (TopicPartition partition : partitions) {
-            if (!addedPartitions.contains(partition) && isSelected.test(partition)) {
+            if (!addedPartitions.contains(partition)) {
                 missing.add(partition);
             }
         }
         if (!missing.isEmpty()) {
+            sender.waitForMetadata(missing);
             coordinator.addPartitions(transaction, missing);
             addedPartitions.addAll(missing);
         }
