@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.log.BatchPage;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.runtime.Request;
@@ -30,10 +31,26 @@ public final class LostMarkerCheck {
                 .thenCompose(page ->
                         page.batches().isEmpty() || page.batches().get(0).kind() != BatchHeader.Kind.TRANSACTIONAL
                                 ? CompletableFuture.completedFuture(false)
-                                : log.hasWrittenAllMarkers(page.batches().get(0).producerId()))
+                                : isCompleteWithoutMarker(page))
                 .thenCompose(isComplete ->
                         isComplete ? log.getStableOffset(partition) : CompletableFuture.completedFuture(-1L))
                 .thenApply(offset -> offset == stableOffset ? stableOffset : -1L);
+    }
+
+    /** A transaction that is open below the log start holds the stable offset there, at a batch that can have its marker. */
+    private CompletableFuture<Boolean> isCompleteWithoutMarker(BatchPage page) {
+        BatchHeader first = page.batches().get(0);
+        return log.hasWrittenAllMarkers(first.producerId())
+                .thenCompose(isComplete -> isComplete ? isMarkerMissing(first.producerId(), first.baseOffset()) : CompletableFuture.completedFuture(false));
+    }
+
+    private CompletableFuture<Boolean> isMarkerMissing(long producerId, long offset) {
+        return log.readBatches(partition, offset).thenCompose(page -> {
+            if (page.batches().stream().anyMatch(batch -> batch.isMarker() && batch.producerId() == producerId)) {
+                return CompletableFuture.completedFuture(false);
+            }
+            return page.batches().isEmpty() ? CompletableFuture.completedFuture(true) : isMarkerMissing(producerId, page.nextOffset());
+        });
     }
 
     /** Returns whether the check has passed, or throws {@link LogDamageException}. */

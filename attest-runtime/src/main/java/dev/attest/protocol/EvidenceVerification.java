@@ -221,7 +221,7 @@ public final class EvidenceVerification {
         CommitPoint last = follower.getCopy().getLastCommit();
         OutputTopics outputs = classifyOutputs();
         sharedOutputAppends = outputs.shared().stream()
-                .filter(monitor.getDescription().topics()::containsKey)
+                .filter(topic -> monitor.getDescription().topics().containsKey(topic))
                 .map(this::getTopicId)
                 .filter(topicId -> !ownership.control().isOutputShared(topicId))
                 .map(topicId -> new Request<>(

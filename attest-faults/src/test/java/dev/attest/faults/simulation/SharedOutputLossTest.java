@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.Reseed;
@@ -113,6 +114,8 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         assertThat(fleet.listCopies(0))
                 .singleElement()
                 .satisfies(copy -> assertThat(copy.verdict().reason()).contains("has lost the record of"));
+        machine.setEnabled(false);
+        fleet.crashAll(false);
         assertThatThrownBy(() -> resumeTask(ResultPolicy.EXACT)).isInstanceOf(IllegalStateException.class);
         assertThatThrownBy(() -> runAction(log -> Reseed.writeCopies(log, List.of(0), StateDisk.DIRECTORY, RecoveryTestBase.REPEAT)))
                 .hasMessageContaining("complete-transaction");
@@ -121,6 +124,7 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
 
         runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
         resumeTask(RecoveryTestBase.REPEAT);
+        machine.setEnabled(true);
         runFor(20_000);
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
     }
@@ -147,6 +151,37 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
     @KnownBug("repeated results")
     void noResultRepeatsAfterTheGroupLosesItsReceiptToo() {
         assertThat(countRepeatedResults(topic -> true)).as("repeated results").isZero();
+    }
+
+    /** The owner writes again before it notices the loss, and that transaction aborts. */
+    @Test
+    @KnownBug("results after the replacement of the receipt")
+    void noResultRepeatsAfterTheOwnerReplacesTheReceiptOfALostCommit() {
+        startWorkers(1, 0, 1, 5_000);
+        producer.stop();
+        runFor(10_000);
+        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        long earlierEnd = changelog.getOffsets().end();
+        producer.appendToAll();
+        runFor(3_000);
+        int resultCount = countResults();
+
+        changelog.loseTail(earlierEnd);
+        AtomicBoolean isAborted = new AtomicBoolean();
+        environment.cluster().getTransactionLog().tearTransaction(new SimulatedTransactionLog.Conflict(false, partition -> {
+            isAborted.set(true);
+            return true;
+        }));
+        SimulatedPartition input = environment.getPartition(environment.listExternalInputs().get(0), 0);
+        long inputEnd = input.getOffsets().end();
+        producer.appendToAll();
+        assertThat(scheduler.runUntil(isAborted::get, 20_000)).isTrue();
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        environment.cluster().getGroupOffsets().keySet().removeIf(partition -> isInput(partition.topic()));
+        runFor(20_000);
+
+        assertThat(countResults()).as("results after the replacement of the receipt")
+                .isLessThanOrEqualTo(resultCount + input.readCommitted(inputEnd).size());
     }
 
     /** The group keeps its offsets from before the lost commit in the topics that {@code isOffsetStale} selects. */

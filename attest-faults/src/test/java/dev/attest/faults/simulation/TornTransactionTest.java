@@ -142,6 +142,43 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertDelayedMarkerRepeatsNoResult();
     }
 
+    /** The marker follows the commit record, and the writer fails before it appends the output index. */
+    @Test
+    @KnownBug("input offsets of the results of task")
+    void delayedMarkerInsideACommitsRecordsLosesNoResult() {
+        taskCount = 2;
+        startWorkers(1, 0, taskCount, 10_000);
+        producer.stop();
+        runFor(2_000);
+
+        environment.cluster().setOmittingOutputIndexes(true);
+        environment.cluster().getTransactionLog().deliverDelayedMarker(partition -> {
+            environment.cluster().setOmittingOutputIndexes(false);
+            return isChangelog(partition);
+        });
+        producer.appendToAll();
+
+        assertOneResultPerInput();
+    }
+
+    @Test
+    void openTransactionBelowTheLogStartIsNoLostMarker() {
+        startWorkers(1, 0, taskCount, 5_000);
+        producer.stop();
+        runFor(2_000);
+        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        environment.cluster().beginTransaction().append(new ProducerRecord<>(changelog.getName().topic(), 0, null, new byte[1]));
+        long commitOffset = changelog.getOffsets().end();
+        producer.appendToAll();
+        runFor(2_000);
+        changelog.deleteBefore(commitOffset);
+
+        fleet.crashAll(false);
+        runFor(RECOVERY_DURATION_MS);
+
+        assertThat(fleet.listCopies(0)).singleElement().satisfies(copy -> assertThat(copy.phase()).isNotEqualTo(PhaseName.HALTED));
+    }
+
     private void assertDelayedMarkerRepeatsNoResult() {
         startWorkers(1, 0, taskCount, 10_000);
         environment.cluster().getTransactionLog().deliverDelayedMarker(partition -> !isChangelog(partition));
