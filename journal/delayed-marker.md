@@ -24,4 +24,6 @@ Protecting 4.1 would need a new epoch, and so one more replicated write, between
 **Limit.** A 4.1 broker that joins a running cluster can still send or accept one such marker, if it is elected in the middle
 of a transaction and before the next check. Such a marker has the epoch of the records that it commits. In a task's own output
 partition it therefore halts the task, and after an output index in the changelog it is repaired as a tear (`TornTransactionTest`).
+Between a commit record and its output index, it leaves that commit's results in a shared output missing
+(`delayedMarkerInsideACommitsRecordsLosesNoResult`).
 Finding it in a shared output would make the acquisition after every abort depend on all of that output's leaders.

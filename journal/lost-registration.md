@@ -6,7 +6,9 @@
 
 **Fix.** The producer registers every partition itself before it writes, also with a single leader or none. After a failed attempt, the answer counts only after an acknowledged write in the same leader epoch, as for a repeated commit.
 
-**Test.** `UnreplicatedCoordinatorIT#noRecordPrecedesTheReplicationOfItsPartitionsRegistration`.
+**Model.** `registration.pml` came after the code. It fails if a leader registers even one partition, and the first fix still left two cases to leaders: a partition that the producer's metadata lacked, and the records that a recovery command appends before its commit. The producer now waits for the metadata and registers both.
+
+**Tests.** The four tests of registrations in `UnreplicatedCoordinatorIT`, one of them for a partly lost registration.
 
 **Rejected.** The repair of markers on Kafka 4.2 too. It needs the ACL Alter on the cluster, and acts only afterwards.
 

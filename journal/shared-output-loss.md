@@ -4,7 +4,7 @@
 
 **Cause.** A batch in a shared partition does not name its task, so only the group was evidence, and it lags by a second.
 
-**Fix.** Before it requests such a commit, the writer stores a *write receipt* in the group: the transaction, and the offset at which the changelog acknowledged its last record. An acquisition halts unless that record is still there. The receipt says nothing about the outcome, so an abort or a tear cannot make it false. It only delays the commit request, which the models already allow; they are unchanged.
+**Fix.** Before it requests such a commit, the writer stores a *write receipt* in the group: the transaction, and the offset at which the changelog acknowledged its last record. An acquisition halts unless that record is still there. The receipt says nothing about the outcome, so an abort or a tear cannot make it false.
 
 | Rejected | Why |
 | --- | --- |
@@ -14,8 +14,10 @@
 
 **Wrong guess.** The first version ignored a receipt below the last commit. The repair of a tear can move that commit past it. And `resume` cleared the halt without an option, after which the results repeated; it now refuses until the operator has compared them.
 
+**Model.** `receipt.pml` came after the code. It showed that [a repair needs a receipt too](lost-repair.md), and that the group keeps only one receipt for each task: a fenced session's delayed request can replace it, and so can an owner that writes after the loss and then aborts.
+
 **Tests.** `SharedOutputLossTest`, `LogContract#commitStoresItsWriteReceiptInTheGroup`.
 
 **Cost.** A commit with records in a shared output, a repartition topic or a dead-letter topic has one more replicated write, and waits while the group's coordinator is down. Such a task's acquisition has two more requests. Neither was measured.
 
-**Open.** If `__consumer_offsets` loses the receipt too, or the workers cannot write to the group, the results repeat.
+**Open.** If `__consumer_offsets` loses the receipt too, the receipt is replaced in one of those ways (no fix was tried), or the workers cannot write to the group, the results repeat.

@@ -72,7 +72,9 @@ public final class LostCommitCheck {
     }
 
     /** Requires that {@link #pollReceipt} has returned true. */
-    public boolean hasLostReceipt() { return findReceiptEvidence().isPresent(); }
+    public boolean hasLostReceipt() {
+        return findReceiptEvidence().isPresent();
+    }
 
     private Optional<String> findReceiptEvidence() {
         return Optional.ofNullable(receiptCheck)

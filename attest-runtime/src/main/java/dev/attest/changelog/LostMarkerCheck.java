@@ -1,7 +1,7 @@
 package dev.attest.changelog;
 
-import dev.attest.log.BatchPage;
 import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.Log;
 import dev.attest.runtime.Request;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,9 @@ public final class LostMarkerCheck {
     private CompletableFuture<Boolean> isCompleteWithoutMarker(BatchPage page) {
         BatchHeader first = page.batches().get(0);
         return log.hasWrittenAllMarkers(first.producerId())
-                .thenCompose(isComplete -> isComplete ? isMarkerMissing(first.producerId(), first.baseOffset()) : CompletableFuture.completedFuture(false));
+                .thenCompose(isComplete -> isComplete
+                        ? isMarkerMissing(first.producerId(), first.baseOffset())
+                        : CompletableFuture.completedFuture(false));
     }
 
     private CompletableFuture<Boolean> isMarkerMissing(long producerId, long offset) {
@@ -49,7 +51,9 @@ public final class LostMarkerCheck {
             if (page.batches().stream().anyMatch(batch -> batch.isMarker() && batch.producerId() == producerId)) {
                 return CompletableFuture.completedFuture(false);
             }
-            return page.batches().isEmpty() ? CompletableFuture.completedFuture(true) : isMarkerMissing(producerId, page.nextOffset());
+            return page.batches().isEmpty()
+                    ? CompletableFuture.completedFuture(true)
+                    : isMarkerMissing(producerId, page.nextOffset());
         });
     }
 

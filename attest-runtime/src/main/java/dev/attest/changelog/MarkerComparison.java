@@ -173,7 +173,8 @@ final class MarkerComparison {
                 abortedParts,
                 "the transaction of " + transaction + " is torn: it has committed in " + committedPartitions
                         + " and aborted in " + abortedPartitions,
-                losses, /* receiptOrigin= */ null);
+                losses,
+                /* receiptOrigin= */ null);
     }
 
     String describePosition() {

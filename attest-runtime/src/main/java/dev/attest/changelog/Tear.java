@@ -1,13 +1,13 @@
 package dev.attest.changelog;
 
-import org.jspecify.annotations.Nullable;
-import dev.attest.log.WriteReceipt;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
+import dev.attest.log.WriteReceipt;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task's share of a transaction that has committed in some of the task's partitions and aborted in others. Committing
@@ -25,9 +25,12 @@ public record Tear(
         PackedRecords outputs,
         List<ProducerRecord<byte[], byte[]>> parts,
         String description,
-        List<String> losses, WriteReceipt.@Nullable Origin receiptOrigin) {
+        List<String> losses,
+        WriteReceipt.@Nullable Origin receiptOrigin) {
     /** Only the changelog shows that {@code outputs} are repaired, so its loss would otherwise repeat them. */
-    public boolean needsReceipt() { return !outputs.isEmpty(); }
+    public boolean needsReceipt() {
+        return !outputs.isEmpty();
+    }
 
     public Tear withReceiptOrigin(WriteReceipt.Origin origin) {
         return new Tear(changelog, transactions, outputs, parts, description, losses, origin);

@@ -1,6 +1,5 @@
 package dev.attest.protocol;
 
-import dev.attest.log.WriteReceipt;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.LostCommitCheck;
@@ -10,6 +9,7 @@ import dev.attest.control.LogMonitor;
 import dev.attest.control.OutputOffsets;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.PublishedOffset;
+import dev.attest.log.WriteReceipt;
 import dev.attest.program.Program;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
@@ -161,11 +161,14 @@ public final class EvidenceVerification {
     }
 
     /** Requires that {@link #pollReceipt} has returned true. If this is true, {@link #poll} ends with a finding. */
-    boolean hasLostReceipt() { return Objects.requireNonNull(check).hasLostReceipt(); }
+    boolean hasLostReceipt() {
+        return Objects.requireNonNull(check).hasLostReceipt();
+    }
 
     /** Requires that {@link #pollReceipt} has returned true. */
     WriteReceipt.Origin getReceiptOrigin() {
-        return new WriteReceipt.Origin(changelogId, Objects.requireNonNull(check).getBaseline().generation());
+        return new WriteReceipt.Origin(
+                changelogId, Objects.requireNonNull(check).getBaseline().generation());
     }
 
     /** A result can be that of another task, whose {@link ControlRecord.SharedOutput} is below this end. */

@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.log.WriteReceipt;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.Tear;
@@ -16,6 +15,7 @@ import dev.attest.control.Roster;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
+import dev.attest.log.WriteReceipt;
 import dev.attest.protocol.ExclusiveClaim;
 import dev.attest.protocol.Fencer;
 import dev.attest.protocol.OwnershipContext;
@@ -131,7 +131,8 @@ final class OperatorSession implements AutoCloseable {
         if (!LostCommits.hasLostReceipt(log, partition)) {
             ControlRecord.Baseline baseline = log.getControl().getBaseline(partition);
             return tear.withReceiptOrigin(new WriteReceipt.Origin(
-                    log.getSource().getIdentity(partition).changelogTopicId(), baseline == null ? 0 : baseline.generation()));
+                    log.getSource().getIdentity(partition).changelogTopicId(),
+                    baseline == null ? 0 : baseline.generation()));
         }
         if (!acceptsLoss) {
             throw new IllegalStateException("task " + partition + ": " + tear.description() + ", and " + changelog

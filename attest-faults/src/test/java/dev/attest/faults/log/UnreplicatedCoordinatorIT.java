@@ -178,12 +178,14 @@ class UnreplicatedCoordinatorIT {
     @Test
     void partitionThatIsMissingFromTheWritersMetadataWaitsForItsRegistration() {
         TopicPartition output = new TopicPartition("added-" + sessionId, 0);
-        getResult(admin.createTopics(List.of(new NewTopic(output.topic(), Map.of(0, List.of(0, 1))))).all());
+        getResult(admin.createTopics(List.of(new NewTopic(output.topic(), Map.of(0, List.of(0, 1)))))
+                .all());
         MetadataBarrier.waitForBrokers(admin);
         TopicPartition changelog = fixture.getChangelog(0);
         fixture.waitFor(writer.appendRecords(List.of(createRecord(changelog, "part"))));
 
-        loseRegistration(output, () -> writer.commit(List.of(createRecord(output, "2")), List.of(createRecord(changelog, "2"))));
+        loseRegistration(
+                output, () -> writer.commit(List.of(createRecord(output, "2")), List.of(createRecord(changelog, "2"))));
 
         assertThat(fixture.readThroughBarrier(log, output)).containsExactly("2");
     }

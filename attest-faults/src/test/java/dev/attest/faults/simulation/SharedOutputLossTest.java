@@ -1,24 +1,24 @@
 package dev.attest.faults.simulation;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.attest.testkit.simulation.SimulatedTransactionLog;
-import dev.attest.recovery.CompleteTransaction;
-import dev.attest.recovery.Reseed;
-import dev.attest.recovery.DamagedLog;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.CompleteTransaction;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -87,19 +87,22 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         startWorkers(1, 0, 1, 5_000);
         producer.stop();
         runFor(10_000);
-        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
         Machine machine = fleet.machines().get(0);
         StateDisk earlierDisk = machine.getDisk().copy(1);
         int countBeforeTear = countResults();
         var transactionLog = environment.cluster().getTransactionLog();
-        transactionLog.tearTransaction(new SimulatedTransactionLog.Conflict(true, partition -> !partition.equals(changelog.getName())));
+        transactionLog.tearTransaction(
+                new SimulatedTransactionLog.Conflict(true, partition -> !partition.equals(changelog.getName())));
         AtomicLong repairOffset = new AtomicLong();
         transactionLog.tearTransaction(new SimulatedTransactionLog.Conflict(true, partition -> {
             repairOffset.set(changelog.getLastStableOffset());
             return false;
         }));
         producer.appendToAll();
-        assertThat(scheduler.runUntil(() -> countResults() > countBeforeTear, 20_000)).isTrue();
+        assertThat(scheduler.runUntil(() -> countResults() > countBeforeTear, 20_000))
+                .isTrue();
         machine.setEnabled(false);
         fleet.crashAll(false);
         runFor(3_000);
@@ -117,7 +120,8 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         machine.setEnabled(false);
         fleet.crashAll(false);
         assertThatThrownBy(() -> resumeTask(ResultPolicy.EXACT)).isInstanceOf(IllegalStateException.class);
-        assertThatThrownBy(() -> runAction(log -> Reseed.writeCopies(log, List.of(0), StateDisk.DIRECTORY, RecoveryTestBase.REPEAT)))
+        assertThatThrownBy(() -> runAction(
+                        log -> Reseed.writeCopies(log, List.of(0), StateDisk.DIRECTORY, RecoveryTestBase.REPEAT)))
                 .hasMessageContaining("complete-transaction");
         runFor(3_000);
         assertThat(countResults()).isEqualTo(resultCount);
@@ -160,7 +164,8 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         startWorkers(1, 0, 1, 5_000);
         producer.stop();
         runFor(10_000);
-        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
         long earlierEnd = changelog.getOffsets().end();
         producer.appendToAll();
         runFor(3_000);
@@ -168,11 +173,15 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
 
         changelog.loseTail(earlierEnd);
         AtomicBoolean isAborted = new AtomicBoolean();
-        environment.cluster().getTransactionLog().tearTransaction(new SimulatedTransactionLog.Conflict(false, partition -> {
-            isAborted.set(true);
-            return true;
-        }));
-        SimulatedPartition input = environment.getPartition(environment.listExternalInputs().get(0), 0);
+        environment
+                .cluster()
+                .getTransactionLog()
+                .tearTransaction(new SimulatedTransactionLog.Conflict(false, partition -> {
+                    isAborted.set(true);
+                    return true;
+                }));
+        SimulatedPartition input =
+                environment.getPartition(environment.listExternalInputs().get(0), 0);
         long inputEnd = input.getOffsets().end();
         producer.appendToAll();
         assertThat(scheduler.runUntil(isAborted::get, 20_000)).isTrue();
@@ -180,7 +189,8 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         environment.cluster().getGroupOffsets().keySet().removeIf(partition -> isInput(partition.topic()));
         runFor(20_000);
 
-        assertThat(countResults()).as("results after the replacement of the receipt")
+        assertThat(countResults())
+                .as("results after the replacement of the receipt")
                 .isLessThanOrEqualTo(resultCount + input.readCommitted(inputEnd).size());
     }
 

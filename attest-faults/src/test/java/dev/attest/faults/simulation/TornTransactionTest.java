@@ -166,8 +166,12 @@ class TornTransactionTest extends LoadedFleetTestBase {
         startWorkers(1, 0, taskCount, 5_000);
         producer.stop();
         runFor(2_000);
-        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
-        environment.cluster().beginTransaction().append(new ProducerRecord<>(changelog.getName().topic(), 0, null, new byte[1]));
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        environment
+                .cluster()
+                .beginTransaction()
+                .append(new ProducerRecord<>(changelog.getName().topic(), 0, null, new byte[1]));
         long commitOffset = changelog.getOffsets().end();
         producer.appendToAll();
         runFor(2_000);
@@ -176,7 +180,9 @@ class TornTransactionTest extends LoadedFleetTestBase {
         fleet.crashAll(false);
         runFor(RECOVERY_DURATION_MS);
 
-        assertThat(fleet.listCopies(0)).singleElement().satisfies(copy -> assertThat(copy.phase()).isNotEqualTo(PhaseName.HALTED));
+        assertThat(fleet.listCopies(0))
+                .singleElement()
+                .satisfies(copy -> assertThat(copy.phase()).isNotEqualTo(PhaseName.HALTED));
     }
 
     private void assertDelayedMarkerRepeatsNoResult() {

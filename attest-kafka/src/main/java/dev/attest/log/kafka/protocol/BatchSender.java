@@ -81,7 +81,8 @@ final class BatchSender {
 
     private void checkDeliveryTimeout(long elapsedMs) {
         if (elapsedMs > config.getInt(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG)) {
-            throw new TimeoutException("cannot write to " + pendingPartition + " within delivery.timeout.ms: " + lastError);
+            throw new TimeoutException(
+                    "cannot write to " + pendingPartition + " within delivery.timeout.ms: " + lastError);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.attest.log.kafka.protocol;
 
-import java.util.Collection;
 import dev.attest.log.BatchSource;
 import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
@@ -10,6 +9,7 @@ import dev.attest.log.TransactionWriter.Timings;
 import dev.attest.log.WriteReceipt;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -185,7 +185,11 @@ public final class TransactionalProducer implements AutoCloseable {
     /** Begins the next transaction on {@code partitions}, for {@link #commit} to end. Returns false if none has a leader. */
     public boolean begin(Set<TopicPartition> partitions) throws InterruptedException {
         ProducerEpoch current = takeEpoch();
-        addPartitions(current, partitions.stream().filter(partition -> connections.findLeader(partition) != null).toList());
+        addPartitions(
+                current,
+                partitions.stream()
+                        .filter(partition -> connections.findLeader(partition) != null)
+                        .toList());
         epoch = current;
         return !addedPartitions.isEmpty();
     }
@@ -342,8 +346,7 @@ public final class TransactionalProducer implements AutoCloseable {
      * Registers {@code partitions} durably. A leader would add its own, but accepts an answer from a coordinator's
      * unreplicated state. If that is lost, the records never get a marker.
      */
-    private void addPartitions(
-            ProducerEpoch transaction, Collection<TopicPartition> partitions)
+    private void addPartitions(ProducerEpoch transaction, Collection<TopicPartition> partitions)
             throws InterruptedException {
         List<TopicPartition> missing = new ArrayList<>();
         for (TopicPartition partition : partitions) {
