@@ -60,7 +60,8 @@ final class PositionPlan {
         if (FormerPositions.isUndecided(position)) {
             checkImportOffset(input, target.offset(), keepsOffsets);
         }
-        TaskResults task = isFormer || isUncertain ? findResults() : null;
+        boolean needsAlignment = isUncertain || (!isFormer && hasLostResults(input, position, target));
+        TaskResults task = isFormer || needsAlignment ? findResults() : null;
         if (task != null && !task.input().equals(input)) {
             task = null;
         } else {
@@ -78,7 +79,7 @@ final class PositionPlan {
             }
             return;
         }
-        if (task != null && isUncertain && (isFormer || !wasMoved)) {
+        if (task != null && needsAlignment && (isFormer || !wasMoved)) {
             requireAcceptance(
                     !isFormer || task.hasOffsetOfLastResult() || policy.isMatchConfirmed(),
                     "the offsets of " + topic + " have changed: offset " + (task.getEndOffset() - 1)
@@ -99,6 +100,12 @@ final class PositionPlan {
             requireFirstUnread(input, target.offset());
         }
         progress = InputMoves.movePosition(progress, input, target, keepsOffsets, policy);
+    }
+
+    /** Returns whether {@code input} has lost its records from {@code target} on, and the output the results of earlier ones. */
+    private boolean hasLostResults(TopicPartition input, InputPosition position, InputPosition target) {
+        TaskResults task = target.offset() < position.offset() ? findResults() : null;
+        return task != null && task.input().equals(input) && task.lacksResults(log, progress);
     }
 
     void acceptGaps(String topic, long endOffset) {

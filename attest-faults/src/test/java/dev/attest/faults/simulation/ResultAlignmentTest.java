@@ -69,6 +69,21 @@ class ResultAlignmentTest extends RecoveryTestBase {
     }
 
     @Test
+    void outputThatLostMoreThanTheInputGetsItsResultsAgain() {
+        loseTail(input, 70);
+        loseTail(OUTPUT, 40);
+        machine.setEnabled(true);
+        stopWorker();
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), false, ResultPolicy.EXACT));
+        }
+        runAction(RecoveryTestBase::resumeTask);
+
+        runAndCheckResults();
+    }
+
+    @Test
     void reseedFromADiskThatTheLogContinuesKeepsTheCommitsForARewind() {
         loseTail(OUTPUT, 40);
         loseCommits(90);
