@@ -105,10 +105,36 @@ final class Cutover {
             if (groupId != null && !predecessors.listOutputTopics().isEmpty()) {
                 offsets = replayResults(predecessors.listOutputTopics(), offsets, replay);
             }
+            // A concurrent run can have extended the replay.
+            session.waitForAllTasks();
+            handovers = tasks.readProgress().stream().map(this::getState).toList();
+            requireNoSkippedResults(offsets);
             predecessors.recordSuccessor();
         }
         sendHandover(offsets, /* isFinal= */ true);
         session.waitForAllTasks();
+    }
+
+    /** An earlier run can have followed another group. Returns null unless a pending task replays past {@code offsets}. */
+    private @Nullable String describeSkippedResults(long[] offsets) {
+        return listPendingPositions().stream()
+                .map(SnapshotPosition::partition)
+                .filter(task -> !options.acceptsDifferentResults()
+                        && handovers.get(task).endOffset() > offsets[task])
+                .findFirst()
+                .map(task -> "an earlier run has let task " + task + " replay without results up to offset "
+                        + handovers.get(task).endOffset() + ", but the old system is only known to have reached "
+                        + offsets[task])
+                .orElse(null);
+    }
+
+    private void requireNoSkippedResults(long[] offsets) {
+        String cause = describeSkippedResults(offsets);
+        if (cause != null) {
+            throw new ConfigurationException("Results would be lost: " + cause
+                    + ". Let the old system run past the replay, and name its group in --start-from-group; or import the"
+                    + " snapshot into a new application. If those results exist, pass " + ACCEPT_DIFFERENT_RESULTS);
+        }
     }
 
     /** Returns once every task has committed its start offset. */
@@ -221,7 +247,13 @@ final class Cutover {
                     session.flushBatches();
                 }
             }
-            if (hasTakenOver || (lag == 0 && stalledTask == null)) {
+            // The fence would keep the old system from catching up. An application's results can follow its offsets.
+            String skippedResults = isApplicationGroup ? null : describeSkippedResults(offsets);
+            if (skippedResults != null && state != GroupFence.State.HAS_OLD_MEMBERS) {
+                requireNoSkippedResults(offsets);
+            }
+            String waitCause = skippedResults != null ? skippedResults : stalledTask;
+            if (hasTakenOver || (lag == 0 && waitCause == null)) {
                 if (!isStopDetectable) {
                     throw new ConfigurationException(
                             "Caught up, but consumer group " + groupId
@@ -237,8 +269,8 @@ final class Cutover {
                     return finalOffsets;
                 }
             }
-            if (isReportDue && stalledTask != null) {
-                output.println("Keep the old system running: " + stalledTask);
+            if (isReportDue && waitCause != null) {
+                output.println("Keep the old system running: " + waitCause);
             } else if (isReportDue) {
                 output.println(
                         lag > 0
@@ -299,7 +331,7 @@ final class Cutover {
         return input.toArray(input.fetchCommitted(tasks.applicationId()), startOffsets);
     }
 
-    /** Returns the positions of the tasks that had not taken over when the command began. */
+    /** Returns the positions of the tasks that have not taken over. */
     private List<SnapshotPosition> listPendingPositions() {
         return positions.stream()
                 .filter(position -> !handovers.get(position.partition()).isFinal())

@@ -21,7 +21,15 @@ class PaymentsCommandTest {
     @ParameterizedTest
     @MethodSource("listOptionNames")
     void parsesEveryOptionAsPicocliDoes(String name) {
-        String value = Map.of("--window", "3d", "--partitioner", "crc32", "--await-cutover", "true", "--old-system-stopped", "true")
+        String value = Map.of(
+                        "--window",
+                        "3d",
+                        "--partitioner",
+                        "crc32",
+                        "--await-cutover",
+                        "true",
+                        "--old-system-stopped",
+                        "true")
                 .getOrDefault(name, "3");
         PaymentsCommand expected = new PaymentsCommand();
         createCommandLine(expected).parseArgs(name, value);

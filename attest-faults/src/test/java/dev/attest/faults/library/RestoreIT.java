@@ -188,7 +188,12 @@ class RestoreIT {
                             .requireExitCode(1))
                     .contains("has another total than its committed result");
 
-            target.cutOver(backup, "--accept-missing-imports").requireExitCode(0);
+            target.cutOver(
+                            backup,
+                            "--start-from-group=decided",
+                            "--accept-missing-imports",
+                            "--accept-different-results")
+                    .requireExitCode(0);
             target.sendPayment(null, "m", "next", 1);
             assertThat(source.readResults(3).get(2)).contains("\"total_minor\":102,");
         }

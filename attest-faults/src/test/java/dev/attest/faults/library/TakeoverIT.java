@@ -182,6 +182,38 @@ class TakeoverIT {
     }
 
     @Test
+    void groupThatTrailsTheReplayOfAnEarlierRunIsRefused() throws IOException {
+        try (var application = new MigratingApplication(cluster, directory, "regrouped", "regrouped", 2)) {
+            List<String> command =
+                    prepareCutover(application, "merchant_id,currency,total_minor,payment_count\nm,EUR,100,1");
+            TopicPartition input = new TopicPartition("regrouped-input", selectPartition());
+            String positions = "--positions=" + directory.resolve("regrouped-positions.csv");
+            String[] corrected = {positions, "--start-from-group=actual", "--old-system-stopped"};
+            application.sendPayment(null, "m", "b", 1);
+            assertThat(readAdvice(
+                            application, command, Map.of(input, new OffsetAndMetadata(2)), "Stop the old system now"))
+                    .contains("Stop the old system now");
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .alterConsumerGroupOffsets("actual", Map.of(input, new OffsetAndMetadata(1)))
+                    .all());
+
+            assertThat(application.runCommand("cutover", corrected).requireExitCode(2))
+                    .contains("up to offset 2");
+            assertThat(application
+                            .runCommand("cutover", positions, "--old-system-stopped")
+                            .requireExitCode(2))
+                    .contains("up to offset 2");
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .alterConsumerGroupOffsets("actual", Map.of(input, new OffsetAndMetadata(2)))
+                    .all());
+            application.runCommand("cutover", corrected).requireExitCode(0);
+            application.sendPayment(null, "m", "c", 1);
+
+            assertThat(application.readResults(1)).singleElement().asString().contains("\"total_minor\":102,");
+        }
+    }
+
+    @Test
     void haltedTaskKeepsTheOldSystemRunning() throws IOException {
         try (var application = new MigratingApplication(cluster, directory, "halted", "halted", 2)) {
             List<String> command = prepareCutover(

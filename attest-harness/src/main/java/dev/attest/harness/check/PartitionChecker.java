@@ -1,6 +1,5 @@
 package dev.attest.harness.check;
 
-import org.apache.kafka.common.record.TimestampType;
 import dev.attest.harness.check.Violation.Kind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -10,14 +9,21 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 
 /** Compares one partition's results with the model's, in order. One thread adds inputs, and one adds results. */
 public final class PartitionChecker {
     /** An expected or actual output record, and when it or its input was read. */
     @SuppressWarnings("ArrayRecordComponent") // Keys are compared explicitly.
-    private record Entry(Result result, byte @Nullable [] key, long timestampMs, boolean isAppendTime, long readMs) { Entry(Result result, ConsumerRecord<byte[], byte[]> record, long readMs) {
-            this(result, record.key(), record.timestamp(), record.timestampType() == TimestampType.LOG_APPEND_TIME, readMs);
+    private record Entry(Result result, byte @Nullable [] key, long timestampMs, boolean isAppendTime, long readMs) {
+        Entry(Result result, ConsumerRecord<byte[], byte[]> record, long readMs) {
+            this(
+                    result,
+                    record.key(),
+                    record.timestamp(),
+                    record.timestampType() == TimestampType.LOG_APPEND_TIME,
+                    readMs);
         }
 
         @Override
@@ -189,7 +195,9 @@ public final class PartitionChecker {
         }
         if (!required.result().equals(found.result())
                 || !Arrays.equals(required.key(), found.key())
-                || (required.timestampMs() >= 0 && !found.isAppendTime() && required.timestampMs() != found.timestampMs())) {
+                || (required.timestampMs() >= 0
+                        && !found.isAppendTime()
+                        && required.timestampMs() != found.timestampMs())) {
             addViolation(Kind.WRONG, found.result().offset(), "expected " + required + ", found " + found);
             return;
         }

@@ -1,7 +1,5 @@
 package dev.attest.harness.check;
 
-import org.apache.kafka.common.record.TimestampType;
-import java.util.Optional;
 import static dev.attest.harness.check.Records.createRecord;
 import static dev.attest.harness.check.Records.formatPayment;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,8 +8,10 @@ import dev.attest.check.PartitioningModel;
 import dev.attest.harness.check.Violation.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,12 +68,27 @@ class PartitionCheckerTest {
         var result = createRecord(0, 5, "m", FIRST);
         checker.addInputs(INPUTS.subList(0, 1), 1, 0);
 
-        checker.addResults(List.of(new ConsumerRecord<>(result.topic(), 0, 0, 99, TimestampType.LOG_APPEND_TIME, 0, 0, result.key(), result.value(), result.headers(), Optional.empty())), 1, 0);
+        checker.addResults(
+                List.of(new ConsumerRecord<>(
+                        result.topic(),
+                        0,
+                        0,
+                        99,
+                        TimestampType.LOG_APPEND_TIME,
+                        0,
+                        0,
+                        result.key(),
+                        result.value(),
+                        result.headers(),
+                        Optional.empty())),
+                1,
+                0);
 
         assertThat(checker.getReport()).isEqualTo(new CheckReport(1, 0, 0, 0, List.of()));
     }
 
-    @Test void acceptsCorrectResults() {
+    @Test
+    void acceptsCorrectResults() {
         assertThat(findViolations(FIRST, SECOND, THIRD, LAST)).isEmpty();
         assertThat(checker.getReport()).isEqualTo(new CheckReport(2, 1, 1, 0, List.of()));
     }
