@@ -48,6 +48,7 @@ public final class History {
     private final Map<UUID, Long> operatorClaimOffsets = new HashMap<>();
 
     /** The offset from which each input is unprocessed. Damage moves it; an operator's commit does not. */
+    private final Map<TopicPartition, Long> deletedPositions = new HashMap<>();
     private final Map<TopicPartition, Long> positions = new HashMap<>();
 
     private long unprocessedCount;
@@ -130,6 +131,11 @@ public final class History {
         for (String topic : inputTopics) {
             long from = getFirstUnprocessed(topic, event.partition());
             long to = getPosition(event.commit(), topic);
+            // Retention has deleted the input at the position, which this commit leaves unchanged.
+            if (to < from && to == getPosition(getLastCommit(event.partition()), topic) && Long.valueOf(to).equals(deletedPositions.get(new TopicPartition(topic, event.partition())))) {
+                covered.put(topic, List.of());
+                continue;
+            }
             if (to < from) {
                 throw new AssertionError("the position in " + topic + " goes back from " + from + " to " + to);
             }
@@ -207,6 +213,7 @@ public final class History {
         long position = getFirstUnprocessed(topic, partition);
         unprocessedCount -= records.tailMap(position).size();
         records.keySet().removeIf(offset -> offset < retained.start() || offset >= retained.end());
+        if (position < retained.start()) { deletedPositions.put(new TopicPartition(topic, partition), position); }
         position = Math.max(retained.start(), Math.min(retained.end(), position));
         unprocessedCount += records.tailMap(position).size();
         positions.put(new TopicPartition(topic, partition), position);
