@@ -64,11 +64,12 @@ public final class LostMarkerCheck {
         }
         long offset = startOffset.getResult();
         if (offset >= 0) {
-            throw new LogDamageException(partition + " has lost the marker of the transaction at offset " + offset
-                    + ", which its coordinator has completed. End it with 'kafka-transactions abort --topic "
-                    + partition.topic()
-                    + " --partition " + partition.partition() + " --start-offset " + offset
-                    + "', and then resume the task");
+            throw new LogDamageException(
+                    partition + " has lost the marker of the transaction at offset " + offset
+                            + ", which its coordinator has completed. End it with 'kafka-transactions abort --topic "
+                            + partition.topic()
+                            + " --partition " + partition.partition() + " --start-offset " + offset
+                            + "', run 'attest recover complete-transaction', then 'set-aside' on each disk, and then resume the task");
         }
         return true;
     }

@@ -11,6 +11,7 @@ import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.recovery.SetAside;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
@@ -22,6 +23,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changelog loses a commit whose results are in partitions that two tasks share. */
 class SharedOutputLossTest extends LoadedFleetTestBase {
@@ -131,6 +134,51 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         machine.setEnabled(true);
         runFor(20_000);
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lostMarkerIsRecoveredExactlyByTheStepsThatTheHaltNames(boolean hasDiskTheCommit) {
+        startWorkers(1, 0, 2, 5_000);
+        producer.stop();
+        runFor(10_000);
+        Machine machine = fleet.machines().get(0);
+        StateDisk earlierDisk = machine.getDisk().copy(1);
+        producer.appendToAll();
+        runFor(10_000);
+
+        machine.replaceDisk(hasDiskTheCommit ? machine.getDisk().copy(2) : earlierDisk);
+        Runnable abortTransaction = environment
+                .getPartition(environment.getTopics().getChangelog(), 0)
+                .loseLastMarker();
+        runFor(20_000);
+        assertThat(fleet.listCopies(0))
+                .singleElement()
+                .satisfies(copy ->
+                        assertThat(copy.verdict().reason()).contains("has lost the marker", "complete-transaction"));
+        int inputCountWithoutResult = countInputs() - countResults();
+
+        abortTransaction.run();
+        runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        runAction(log -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false));
+        resumeTask(ResultPolicy.EXACT);
+        machine.setEnabled(true);
+        producer.appendToAll();
+        runFor(20_000);
+
+        assertThat(fleet.listCopies(0)).singleElement().matches(copy -> copy.phase() == PhaseName.RUNNING);
+        assertThat(countInputs() - countResults()).isEqualTo(inputCountWithoutResult);
+    }
+
+    private int countInputs() {
+        return IntStream.range(0, 2)
+                .map(partition -> environment
+                        .getPartition(environment.listExternalInputs().get(0), partition)
+                        .readCommitted(0)
+                        .size())
+                .sum();
     }
 
     private void resumeTask(ResultPolicy policy) {

@@ -49,6 +49,7 @@ public final class History {
 
     /** The offset from which each input is unprocessed. Damage moves it; an operator's commit does not. */
     private final Map<TopicPartition, Long> deletedPositions = new HashMap<>();
+
     private final Map<TopicPartition, Long> positions = new HashMap<>();
 
     private long unprocessedCount;
@@ -132,7 +133,9 @@ public final class History {
             long from = getFirstUnprocessed(topic, event.partition());
             long to = getPosition(event.commit(), topic);
             // Retention has deleted the input at the position, which this commit leaves unchanged.
-            if (to < from && to == getPosition(getLastCommit(event.partition()), topic) && Long.valueOf(to).equals(deletedPositions.get(new TopicPartition(topic, event.partition())))) {
+            if (to < from
+                    && to == getPosition(getLastCommit(event.partition()), topic)
+                    && Long.valueOf(to).equals(deletedPositions.get(new TopicPartition(topic, event.partition())))) {
                 covered.put(topic, List.of());
                 continue;
             }
@@ -213,7 +216,9 @@ public final class History {
         long position = getFirstUnprocessed(topic, partition);
         unprocessedCount -= records.tailMap(position).size();
         records.keySet().removeIf(offset -> offset < retained.start() || offset >= retained.end());
-        if (position < retained.start()) { deletedPositions.put(new TopicPartition(topic, partition), position); }
+        if (position < retained.start()) {
+            deletedPositions.put(new TopicPartition(topic, partition), position);
+        }
         position = Math.max(retained.start(), Math.min(retained.end(), position));
         unprocessedCount += records.tailMap(position).size();
         positions.put(new TopicPartition(topic, partition), position);
