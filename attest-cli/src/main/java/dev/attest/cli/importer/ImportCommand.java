@@ -200,7 +200,7 @@ public final class ImportCommand implements Callable<Integer> {
             Arrays.fill(startOffsets, 0);
         }
         confirmImport(
-                tasks, startOffsets, restore, backup == null || !backup.files().containsAll(files));
+                tasks, startOffsets, restore, filesWithTotals.stream().anyMatch(file -> backup == null || !backup.files().contains(file)));
     }
 
     /** Covers the files that are not of {@code backup}. */
@@ -238,7 +238,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private void confirmImport(TaskReports tasks, long[] startOffsets, @Nullable Restore restore, boolean hasPlainFile)
+    private void confirmImport(TaskReports tasks, long[] startOffsets, @Nullable Restore restore, boolean hasPlainTotals)
             throws IOException, InterruptedException {
         if (!tasks.requireAppliedRows(startOffsets)) {
             output.println("Workers of 0.2.0 report a total that would overflow only in their logs.");
@@ -248,7 +248,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
         if (tasks.readMetadata().hasLevel3()) {
             tasks.session().sendProperties(Map.of(RestoreState.IMPORTED, RestoreState.TRUE));
-            if (hasPlainFile) {
+            if (hasPlainTotals) {
                 tasks.session().sendProperties(Map.of(RestoreState.IMPORTED_ROWS, RestoreState.TRUE));
             }
             tasks.session().sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ true));

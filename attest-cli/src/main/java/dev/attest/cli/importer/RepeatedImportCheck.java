@@ -22,32 +22,34 @@ record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId
 
     private static final int MAX_LISTED_COUNT = 20;
 
-    /** {@code backupOffsets} are the positions of the exported application in its import topic. */
-    void requireImports(Predecessors predecessors, List<Long> backupOffsets) {
+    /** {@code backupOffsets} are the positions of the exported application in its import topic, and {@code snapshotOffsets} those in the input. */
+    void requireImports(Predecessors predecessors, List<Long> backupOffsets, List<Long> snapshotOffsets) {
+List<ImportRun.File> actual = ImportHistory.readHistory(reader, applicationId).listImportedFiles();
+List<String> orderedIds = new ArrayList<>();
         List<ImportRun.File> expected = new ArrayList<>();
         List<String> causes = new ArrayList<>();
-        for (String id : predecessors.listImporters()) {
+        for (ImportLineage.Importer importer : predecessors.listImporters(snapshotOffsets)) {
+String id = importer.id();
             boolean isExported = predecessors.isExported(id);
             ImportAudit audit = id.equals(applicationId)
                     ? null
                     : auditApplication(
                             id, isExported ? backupOffsets : Collections.nCopies(taskCount, 0L), !isExported);
             String unknownRows = audit == null ? "its topics were deleted or recreated" : audit.describeUnknownRows();
-            if (audit != null) {
-                expected.addAll(audit.listFiles());
-            }
+if (audit != null && importer.isOrderKnown()) {
+orderedIds.add(id);
+if (isExported) { expected.addAll(ImportAudit.listRevertedFiles(ImportHistory.readHistory(reader, id).listImportedFiles(), actual)); }
+expected.addAll(audit.listFiles());
+} else if (audit != null && !audit.listFiles().isEmpty()) {
+causes.add("The order of the snapshot and the imports of application " + id + " is unknown. Do not repeat a file that precedes the snapshot: its totals would replace newer ones.");
+}
             if (unknownRows != null) {
                 causes.add("The imports of application " + id + " are not all known: " + unknownRows + ".");
             }
         }
-        List<ImportRun.File> missing = ImportAudit.listMissingFiles(
-                expected,
-                ImportHistory.readHistory(reader, applicationId).listRuns().stream()
-                        .filter(ImportRun::hasSucceeded)
-                        .flatMap(run -> run.files().stream())
-                        .toList());
+        List<ImportRun.File> missing = ImportAudit.listMissingFiles(expected, actual);
         if (!missing.isEmpty()) {
-            causes.add(missing.size() + " file(s) of " + String.join(" and ", predecessors.listImporters())
+            causes.add(missing.size() + " file(s) of " + String.join(" and ", orderedIds)
                     + " are missing, in this order: "
                     + missing.stream()
                             .limit(MAX_LISTED_COUNT)

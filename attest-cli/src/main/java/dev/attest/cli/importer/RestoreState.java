@@ -22,7 +22,7 @@ final class RestoreState {
     /** Set by every import that has succeeded. */
     static final String IMPORTED = "imported";
 
-    /** Set by every import that has succeeded with a file that is not of a backup. */
+    /** Set by every import that has succeeded with totals that are not of a backup. */
     static final String IMPORTED_ROWS = "imported-rows";
 
     static final String TRUE = "true";

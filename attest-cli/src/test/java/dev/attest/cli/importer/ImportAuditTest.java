@@ -53,6 +53,15 @@ class ImportAuditTest {
                 .isEqualTo(expected);
     }
 
+@Test
+void fileFromBeforeTheBackupRequiresItsCorrections() {
+List<ImportRun.File> history = List.of(FIRST, IDS, SECOND);
+List<ImportRun.File> actual = List.of(SECOND, FIRST);
+
+assertThat(ImportAudit.listMissingFiles(ImportAudit.listRevertedFiles(history, actual), actual)).containsExactly(SECOND);
+assertThat(ImportAudit.listRevertedFiles(history, List.of(IDS, CORRECTED))).isEmpty();
+}
+
     private static ImportAudit auditTruncatedTopic(long backupOffset, long endOffset, ImportRun... runs) {
         return new ImportAudit(
                 List.of(runs), List.of(backupOffset), List.of(endOffset), false, (partition, range) -> true);
