@@ -68,8 +68,9 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
     }
 
     /**
-     * Orders the unread records and a replay of {@code results}, which are newest first. A record precedes the replay only
-     * if it can explain a duplicate. The task verifies the outcome, so a wrong order causes a halt at worst.
+     * Orders the unread records and a replay of {@code results}, which are newest first. A record precedes the replay
+     * if it can explain a duplicate. So do rows that advance stream time, so that no replayed ID expires early, unless they
+     * could expire the ID of a replayed duplicate.
      */
     PriorityOrder planOrder(List<RecordSummary> results) {
         Map<Map.Entry<Integer, String>, RecordSummary> firstResults = new HashMap<>();
@@ -79,13 +80,15 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
             }
         }
         long endOffset = InputProbe.getOffsets(log, partition).end();
-        AtomicLong afterDuplicates = new AtomicLong();
+        boolean advancesTimeFirst = !firstResults.isEmpty() && results.stream().noneMatch(RecordSummary::isDuplicate);
+AtomicLong offsetBeforeReplay = new AtomicLong();
         AtomicLong firstAccepted = new AtomicLong(endOffset);
         var unused = hasUnreadRecord(record -> {
+if (advancesTimeFirst && record.timestamp() > progress.streamTimeMs() && format.rowsTest().test(record.value())) { offsetBeforeReplay.set(record.offset() + 1); }
             format.idReader().accept(record.value(), (key, id) -> {
                 RecordSummary result = firstResults.remove(Map.entry(Arrays.hashCode(key), new String(id, UTF_8)));
                 if (result != null && result.isDuplicate()) {
-                    afterDuplicates.set(record.offset() + 1);
+                    offsetBeforeReplay.set(record.offset() + 1);
                 } else if (result != null) {
                     firstAccepted.set(record.offset());
                 }
@@ -93,7 +96,7 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
             return firstAccepted.get() < endOffset || firstResults.isEmpty();
         });
         return new PriorityOrder(
-                Math.min(afterDuplicates.get(), firstAccepted.get()), endOffset, !hasUnreadValue(format.totalsTest()));
+                Math.min(offsetBeforeReplay.get(), firstAccepted.get()), endOffset, !hasUnreadValue(format.totalsTest()));
     }
 
     /**
