@@ -81,10 +81,14 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
         }
         long endOffset = InputProbe.getOffsets(log, partition).end();
         boolean advancesTimeFirst = !firstResults.isEmpty() && results.stream().noneMatch(RecordSummary::isDuplicate);
-AtomicLong offsetBeforeReplay = new AtomicLong();
+        AtomicLong offsetBeforeReplay = new AtomicLong();
         AtomicLong firstAccepted = new AtomicLong(endOffset);
         var unused = hasUnreadRecord(record -> {
-if (advancesTimeFirst && record.timestamp() > progress.streamTimeMs() && format.rowsTest().test(record.value())) { offsetBeforeReplay.set(record.offset() + 1); }
+            if (advancesTimeFirst
+                    && record.timestamp() > progress.streamTimeMs()
+                    && format.rowsTest().test(record.value())) {
+                offsetBeforeReplay.set(record.offset() + 1);
+            }
             format.idReader().accept(record.value(), (key, id) -> {
                 RecordSummary result = firstResults.remove(Map.entry(Arrays.hashCode(key), new String(id, UTF_8)));
                 if (result != null && result.isDuplicate()) {
@@ -96,7 +100,9 @@ if (advancesTimeFirst && record.timestamp() > progress.streamTimeMs() && format.
             return firstAccepted.get() < endOffset || firstResults.isEmpty();
         });
         return new PriorityOrder(
-                Math.min(offsetBeforeReplay.get(), firstAccepted.get()), endOffset, !hasUnreadValue(format.totalsTest()));
+                Math.min(offsetBeforeReplay.get(), firstAccepted.get()),
+                endOffset,
+                !hasUnreadValue(format.totalsTest()));
     }
 
     /**

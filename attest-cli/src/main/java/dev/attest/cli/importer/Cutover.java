@@ -345,7 +345,10 @@ final class Cutover {
     private void requireRepeatedImports(Predecessors predecessors) {
         if (!options.acceptsMissingImports()) {
             new RepeatedImportCheck(input.admin(), reader, tasks.applicationId(), positions.size())
-                    .requireImports(predecessors, restore.listImportOffsets(positions.size()), Arrays.stream(startOffsets).boxed().toList());
+                    .requireImports(
+                            predecessors,
+                            restore.listImportOffsets(positions.size()),
+                            Arrays.stream(startOffsets).boxed().toList());
         }
     }
 

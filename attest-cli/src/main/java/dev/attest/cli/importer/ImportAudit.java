@@ -1,15 +1,15 @@
 package dev.attest.cli.importer;
 
 import dev.attest.log.OffsetRange;
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,11 +93,15 @@ final class ImportAudit {
         return missing;
     }
 
-/** Returns the files with totals in {@code history}, from the first one that {@code actual} repeats, which reverts the later ones. */
-static List<ImportRun.File> listRevertedFiles(List<ImportRun.File> history, List<ImportRun.File> actual) {
-Set<String> repeatedKeys = actual.stream().map(ImportRun.File::getContentKey).collect(Collectors.toSet());
-return history.stream().filter(ImportRun.File::hasTotals).dropWhile(file -> !repeatedKeys.contains(file.getContentKey())).toList();
-}
+    /** Returns the files with totals in {@code history}, from the first one that {@code actual} repeats, which reverts the later ones. */
+    static List<ImportRun.File> listRevertedFiles(List<ImportRun.File> history, List<ImportRun.File> actual) {
+        Set<String> repeatedKeys =
+                actual.stream().map(ImportRun.File::getContentKey).collect(Collectors.toSet());
+        return history.stream()
+                .filter(ImportRun.File::hasTotals)
+                .dropWhile(file -> !repeatedKeys.contains(file.getContentKey()))
+                .toList();
+    }
 
     private void addRun(ImportRun run, @Nullable ImportRun completion, boolean acceptsBackup) {
         List<Long> laterOffsets = completion == null ? endOffsets : completion.endOffsets();

@@ -200,7 +200,11 @@ public final class ImportCommand implements Callable<Integer> {
             Arrays.fill(startOffsets, 0);
         }
         confirmImport(
-                tasks, startOffsets, restore, filesWithTotals.stream().anyMatch(file -> backup == null || !backup.files().contains(file)));
+                tasks,
+                startOffsets,
+                restore,
+                filesWithTotals.stream()
+                        .anyMatch(file -> backup == null || !backup.files().contains(file)));
     }
 
     /** Covers the files that are not of {@code backup}. */
@@ -238,7 +242,8 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private void confirmImport(TaskReports tasks, long[] startOffsets, @Nullable Restore restore, boolean hasPlainTotals)
+    private void confirmImport(
+            TaskReports tasks, long[] startOffsets, @Nullable Restore restore, boolean hasPlainTotals)
             throws IOException, InterruptedException {
         if (!tasks.requireAppliedRows(startOffsets)) {
             output.println("Workers of 0.2.0 report a total that would overflow only in their logs.");

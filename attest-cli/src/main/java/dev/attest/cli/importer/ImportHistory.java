@@ -64,14 +64,21 @@ final class ImportHistory {
                 .toList();
     }
 
-/** Returns the files of the successful runs, in order. */
-List<ImportRun.File> listImportedFiles() { return listRuns().stream().flatMap(run -> run.listImportedFiles().stream()).toList(); }
+    /** Returns the files of the successful runs, in order. */
+    List<ImportRun.File> listImportedFiles() {
+        return listRuns().stream()
+                .flatMap(run -> run.listImportedFiles().stream())
+                .toList();
+    }
 
     /** Returns the application that has replaced this one after its last successful import. */
     Optional<String> findSuccessor() {
         return values.entrySet().stream()
-.filter(entry -> entry.getKey().equals(SUCCESSOR_KEY) || !ImportRun.readFields(openValue(entry.getValue())).listImportedFiles().isEmpty())
-.reduce((first, second) -> second)
+                .filter(entry -> entry.getKey().equals(SUCCESSOR_KEY)
+                        || !ImportRun.readFields(openValue(entry.getValue()))
+                                .listImportedFiles()
+                                .isEmpty())
+                .reduce((first, second) -> second)
                 .filter(entry -> entry.getKey().equals(SUCCESSOR_KEY))
                 .map(entry -> openValue(entry.getValue()).readString());
     }

@@ -40,7 +40,8 @@ record ImportLineage(List<Long> snapshotOffsets, @Nullable String exportedId, bo
                 others.add(candidate);
             }
         }
-        others.sort(Comparator.comparingInt(candidate -> -candidate.successorIds().size()));
+        others.sort(
+                Comparator.comparingInt(candidate -> -candidate.successorIds().size()));
         Candidate previous = null;
         for (Candidate candidate : others) {
             boolean isDescendant = descendantIds.contains(candidate.id());

@@ -46,7 +46,9 @@ record ImportRun(
         return hasSucceeded && (hasBackup || !earlier.hasBackup) && listNames().containsAll(earlier.listNames());
     }
 
-List<File> listImportedFiles() { return hasSucceeded ? files : List.of(); }
+    List<File> listImportedFiles() {
+        return hasSucceeded ? files : List.of();
+    }
 
     Set<String> listNames() {
         return files.stream().map(File::name).collect(Collectors.toCollection(TreeSet::new));

@@ -10,15 +10,15 @@ import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
-import dev.attest.store.InputPosition;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,8 +40,8 @@ final class Predecessors {
     private final Set<String> writerIds = new TreeSet<>();
     private final Set<String> importerIds = new LinkedHashSet<>();
     private final Set<String> outputTopics = new TreeSet<>();
-private final Map<String, List<InputProgress>> progressById = new HashMap<>();
-private final boolean isForeignGroup;
+    private final Map<String, List<InputProgress>> progressById = new HashMap<>();
+    private final boolean isForeignGroup;
 
     Predecessors(
             AttestConfig config,
@@ -69,13 +69,16 @@ private final boolean isForeignGroup;
                 .sorted()
                 .forEach(id -> inspectApplication(id, own, outputTopic));
         addDeletedSuccessor();
-isForeignGroup = groupId != null && !isExported(groupId) && !isApplication(groupId, topicNames);
-if (groupId != null && !isForeignGroup) {
-writerIds.add(groupId);
-for (String id : listSuccessionTo(groupId)) {
-importerIds.add(id);
-outputTopics.add(findMetadata(id).flatMap(ApplicationMetadata::findOutputTopic).orElse(outputTopic));
-}}
+        isForeignGroup = groupId != null && !isExported(groupId) && !isApplication(groupId, topicNames);
+        if (groupId != null && !isForeignGroup) {
+            writerIds.add(groupId);
+            for (String id : listSuccessionTo(groupId)) {
+                importerIds.add(id);
+                outputTopics.add(findMetadata(id)
+                        .flatMap(ApplicationMetadata::findOutputTopic)
+                        .orElse(outputTopic));
+            }
+        }
         // After a reset, the exported application has this one's ID.
         writerIds.remove(tasks.applicationId());
     }
@@ -91,9 +94,10 @@ outputTopics.add(findMetadata(id).flatMap(ApplicationMetadata::findOutputTopic).
     }
 
     /** Returns the applications that can have imported rows after the snapshot at {@code snapshotOffsets}, oldest first. */
-List<ImportLineage.Importer> listImporters(List<Long> snapshotOffsets) {
-return new ImportLineage(snapshotOffsets, exportedId, isForeignGroup && exportedId == null).listImporters(importerIds.stream().map(this::readCandidate).toList());
-}
+    List<ImportLineage.Importer> listImporters(List<Long> snapshotOffsets) {
+        return new ImportLineage(snapshotOffsets, exportedId, isForeignGroup && exportedId == null)
+                .listImporters(importerIds.stream().map(this::readCandidate).toList());
+    }
 
     /** Returns the topics with the results that a takeover from the group continues, if applications have written them. */
     Set<String> listOutputTopics() {
@@ -157,27 +161,37 @@ return new ImportLineage(snapshotOffsets, exportedId, isForeignGroup && exported
     }
 
     /** Returns the applications that have written the results since the snapshot, which can be in different outputs. */
-private List<String> listSuccessionTo(String lastId) {
-List<String> ids = new ArrayList<>();
-if (exportedId != null) { ids.add(exportedId); ids.addAll(listSuccessors(exportedId)); }
-return ids.contains(lastId) ? ids.subList(0, ids.indexOf(lastId) + 1) : List.of(lastId);
-}
+    private List<String> listSuccessionTo(String lastId) {
+        List<String> ids = new ArrayList<>();
+        if (exportedId != null) {
+            ids.add(exportedId);
+            ids.addAll(listSuccessors(exportedId));
+        }
+        return ids.contains(lastId) ? ids.subList(0, ids.indexOf(lastId) + 1) : List.of(lastId);
+    }
 
-private ImportLineage.Candidate readCandidate(String id) {
-String topic = input.description().name();
-List<InputProgress> progress = isExported(id) ? List.of() : readProgress(id);
-// The changelog can have lost its last commits.
-long[] published = input.toArray(input.fetchCommitted(id), new long[input.listPartitions().size()]);
-List<Long> startOffsets = new ArrayList<>();
-List<Long> endOffsets = new ArrayList<>();
-for (int task = 0; task < Math.min(progress.size(), published.length); task++) {
-HandoverState handover = HandoverState.fromProgress(progress.get(task), topic);
-InputPosition position = progress.get(task).positions().get(topic);
-startOffsets.add(Math.max(0, handover.startOffset()));
-endOffsets.add(Math.max(Math.max(published[task], handover.endOffset()), position == null ? 0 : position.offset()));
-}
-return new ImportLineage.Candidate(id, listSuccessors(id), ImportHistory.readHistory(reader, id).listRuns().stream().anyMatch(ImportRun::hasBackup), startOffsets, endOffsets);
-}
+    private ImportLineage.Candidate readCandidate(String id) {
+        String topic = input.description().name();
+        List<InputProgress> progress = isExported(id) ? List.of() : readProgress(id);
+        // The changelog can have lost its last commits.
+        long[] published = input.toArray(
+                input.fetchCommitted(id), new long[input.listPartitions().size()]);
+        List<Long> startOffsets = new ArrayList<>();
+        List<Long> endOffsets = new ArrayList<>();
+        for (int task = 0; task < Math.min(progress.size(), published.length); task++) {
+            HandoverState handover = HandoverState.fromProgress(progress.get(task), topic);
+            InputPosition position = progress.get(task).positions().get(topic);
+            startOffsets.add(Math.max(0, handover.startOffset()));
+            endOffsets.add(Math.max(
+                    Math.max(published[task], handover.endOffset()), position == null ? 0 : position.offset()));
+        }
+        return new ImportLineage.Candidate(
+                id,
+                listSuccessors(id),
+                ImportHistory.readHistory(reader, id).listRuns().stream().anyMatch(ImportRun::hasBackup),
+                startOffsets,
+                endOffsets);
+    }
 
     /** An earlier restore can have been reset. */
     private void addDeletedSuccessor() {
@@ -199,21 +213,33 @@ return new ImportLineage.Candidate(id, listSuccessors(id), ImportHistory.readHis
 
     /** An application whose changelog is lost or damaged counts as started. */
     private List<HandoverState> readHandovers(String id) {
-List<InputProgress> progress = readProgress(id);
-if (progress.isEmpty()) { return List.of(HandoverState.NONE); }
-HandoverState withoutCommit = input.fetchCommitted(id).isEmpty() ? HandoverState.HELD : HandoverState.NONE;
-return progress.stream().map(task -> task.equals(InputProgress.INITIAL) ? withoutCommit : HandoverState.fromProgress(task, input.description().name())).toList();
-}
+        List<InputProgress> progress = readProgress(id);
+        if (progress.isEmpty()) {
+            return List.of(HandoverState.NONE);
+        }
+        HandoverState withoutCommit = input.fetchCommitted(id).isEmpty() ? HandoverState.HELD : HandoverState.NONE;
+        return progress.stream()
+                .map(task -> task.equals(InputProgress.INITIAL)
+                        ? withoutCommit
+                        : HandoverState.fromProgress(task, input.description().name()))
+                .toList();
+    }
 
-/** Returns each task's last progress, or an empty list if the changelog is lost or damaged. */
-private List<InputProgress> readProgress(String id) {
-if (!topicNames.contains(Topics.createInternal(id).getChangelog())) { return List.of(); }
-return progressById.computeIfAbsent(id, unused -> {
-try (var changelog = new ChangelogSource(KafkaLog.connect(config, id), id, BlockingScheduling::new)) {
-return IntStream.range(0, changelog.getPartitionCount()).mapToObj(partition -> TaskReports.readLastProgress(changelog, partition)).toList();
-} catch (LogDamageException | StoreException e) { return List.of(); }
-});
-}
+    /** Returns each task's last progress, or an empty list if the changelog is lost or damaged. */
+    private List<InputProgress> readProgress(String id) {
+        if (!topicNames.contains(Topics.createInternal(id).getChangelog())) {
+            return List.of();
+        }
+        return progressById.computeIfAbsent(id, unused -> {
+            try (var changelog = new ChangelogSource(KafkaLog.connect(config, id), id, BlockingScheduling::new)) {
+                return IntStream.range(0, changelog.getPartitionCount())
+                        .mapToObj(partition -> TaskReports.readLastProgress(changelog, partition))
+                        .toList();
+            } catch (LogDamageException | StoreException e) {
+                return List.of();
+            }
+        });
+    }
 
     private Optional<ApplicationMetadata> findMetadata(String id) {
         return Optional.of(id)

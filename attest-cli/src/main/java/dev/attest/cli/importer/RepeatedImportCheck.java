@@ -24,25 +24,31 @@ record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId
 
     /** {@code backupOffsets} are the positions of the exported application in its import topic, and {@code snapshotOffsets} those in the input. */
     void requireImports(Predecessors predecessors, List<Long> backupOffsets, List<Long> snapshotOffsets) {
-List<ImportRun.File> actual = ImportHistory.readHistory(reader, applicationId).listImportedFiles();
-List<String> orderedIds = new ArrayList<>();
+        List<ImportRun.File> actual =
+                ImportHistory.readHistory(reader, applicationId).listImportedFiles();
+        List<String> orderedIds = new ArrayList<>();
         List<ImportRun.File> expected = new ArrayList<>();
         List<String> causes = new ArrayList<>();
         for (ImportLineage.Importer importer : predecessors.listImporters(snapshotOffsets)) {
-String id = importer.id();
+            String id = importer.id();
             boolean isExported = predecessors.isExported(id);
             ImportAudit audit = id.equals(applicationId)
                     ? null
                     : auditApplication(
                             id, isExported ? backupOffsets : Collections.nCopies(taskCount, 0L), !isExported);
             String unknownRows = audit == null ? "its topics were deleted or recreated" : audit.describeUnknownRows();
-if (audit != null && importer.isOrderKnown()) {
-orderedIds.add(id);
-if (isExported) { expected.addAll(ImportAudit.listRevertedFiles(ImportHistory.readHistory(reader, id).listImportedFiles(), actual)); }
-expected.addAll(audit.listFiles());
-} else if (audit != null && !audit.listFiles().isEmpty()) {
-causes.add("The order of the snapshot and the imports of application " + id + " is unknown. Do not repeat a file that precedes the snapshot: its totals would replace newer ones.");
-}
+            if (audit != null && importer.isOrderKnown()) {
+                orderedIds.add(id);
+                if (isExported) {
+                    expected.addAll(ImportAudit.listRevertedFiles(
+                            ImportHistory.readHistory(reader, id).listImportedFiles(), actual));
+                }
+                expected.addAll(audit.listFiles());
+            } else if (audit != null && !audit.listFiles().isEmpty()) {
+                causes.add(
+                        "The order of the snapshot and the imports of application " + id
+                                + " is unknown. Do not repeat a file that precedes the snapshot: its totals would replace newer ones.");
+            }
             if (unknownRows != null) {
                 causes.add("The imports of application " + id + " are not all known: " + unknownRows + ".");
             }

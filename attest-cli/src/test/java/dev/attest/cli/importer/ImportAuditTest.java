@@ -53,14 +53,16 @@ class ImportAuditTest {
                 .isEqualTo(expected);
     }
 
-@Test
-void fileFromBeforeTheBackupRequiresItsCorrections() {
-List<ImportRun.File> history = List.of(FIRST, IDS, SECOND);
-List<ImportRun.File> actual = List.of(SECOND, FIRST);
+    @Test
+    void fileFromBeforeTheBackupRequiresItsCorrections() {
+        List<ImportRun.File> history = List.of(FIRST, IDS, SECOND);
+        List<ImportRun.File> actual = List.of(SECOND, FIRST);
 
-assertThat(ImportAudit.listMissingFiles(ImportAudit.listRevertedFiles(history, actual), actual)).containsExactly(SECOND);
-assertThat(ImportAudit.listRevertedFiles(history, List.of(IDS, CORRECTED))).isEmpty();
-}
+        assertThat(ImportAudit.listMissingFiles(ImportAudit.listRevertedFiles(history, actual), actual))
+                .containsExactly(SECOND);
+        assertThat(ImportAudit.listRevertedFiles(history, List.of(IDS, CORRECTED)))
+                .isEmpty();
+    }
 
     private static ImportAudit auditTruncatedTopic(long backupOffset, long endOffset, ImportRun... runs) {
         return new ImportAudit(

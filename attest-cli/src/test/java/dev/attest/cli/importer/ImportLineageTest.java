@@ -19,13 +19,18 @@ class ImportLineageTest {
                         createCandidate("restore-10", true, 10, 30),
                         createCandidate("restore-9", true, 10, 20, "restore-10"),
                         createCandidate("exported", false, 0, 10, "restore-9", "restore-10"))))
-                .containsExactly(new Importer("exported", true), new Importer("restore-9", true), new Importer("restore-10", true));
+                .containsExactly(
+                        new Importer("exported", true),
+                        new Importer("restore-9", true),
+                        new Importer("restore-10", true));
     }
 
     @Test
     void omitsAnApplicationThatEndedBeforeTheSnapshot() {
-        assertThat(FOREIGN.listImporters(List.of(createCandidate("old", false, 0, 10)))).isEmpty();
-        assertThat(BACKUP.listImporters(List.of(createCandidate("old", false, 0, 9)))).isEmpty();
+        assertThat(FOREIGN.listImporters(List.of(createCandidate("old", false, 0, 10))))
+                .isEmpty();
+        assertThat(BACKUP.listImporters(List.of(createCandidate("old", false, 0, 9))))
+                .isEmpty();
     }
 
     @Test
@@ -44,7 +49,8 @@ class ImportLineageTest {
                 .containsExactly(new Importer("same", true));
     }
 
-    private static Candidate createCandidate(String id, boolean hasBackup, long startOffset, long endOffset, String... successorIds) {
+    private static Candidate createCandidate(
+            String id, boolean hasBackup, long startOffset, long endOffset, String... successorIds) {
         return new Candidate(id, Set.of(successorIds), hasBackup, List.of(startOffset), List.of(endOffset));
     }
 }

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.execution.ReplayExpectation;
+import dev.attest.faults.KnownBug;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Total;
 import dev.attest.recovery.Resume;
 import dev.attest.testkit.simulation.SimulatedPartition;
-import dev.attest.faults.KnownBug;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,16 +59,16 @@ class ReplayComparisonTest extends RecoveryTestBase {
         assertNextTotal(101);
     }
 
-@Test
-void replayedIdKeepsTheTimeOfAnEarlierImport() {
-assertRetryIsDuplicate(1);
-}
+    @Test
+    void replayedIdKeepsTheTimeOfAnEarlierImport() {
+        assertRetryIsDuplicate(1);
+    }
 
-@Test
-@KnownBug("result of the retry inside the window")
-void replayWithADuplicateKeepsTheTimeOfAnEarlierImport() {
-assertRetryIsDuplicate(2);
-}
+    @Test
+    @KnownBug("result of the retry inside the window")
+    void replayWithADuplicateKeepsTheTimeOfAnEarlierImport() {
+        assertRetryIsDuplicate(2);
+    }
 
     @Test
     void importedTotalPrecedesTheFirstNewResult() {
@@ -121,17 +121,21 @@ assertRetryIsDuplicate(2);
         assertNextTotal(111);
     }
 
-private void assertRetryIsDuplicate(int replayedCopyCount) {
-importId("unrelated", streamTimeMs + 600_000);
-runWorker();
-for (int copy = 0; copy < replayedCopyCount; copy++) { appendPayment("first", 1); }
-runWorker();
-loseCommitsAndResume();
-streamTimeMs += 600_000;
-appendPayment("first", 1);
+    private void assertRetryIsDuplicate(int replayedCopyCount) {
+        importId("unrelated", streamTimeMs + 600_000);
+        runWorker();
+        for (int copy = 0; copy < replayedCopyCount; copy++) {
+            appendPayment("first", 1);
+        }
+        runWorker();
+        loseCommitsAndResume();
+        streamTimeMs += 600_000;
+        appendPayment("first", 1);
 
-assertThat(String.join("\n", runWorker())).as("result of the retry inside the window").contains("duplicate");
-}
+        assertThat(String.join("\n", runWorker()))
+                .as("result of the retry inside the window")
+                .contains("duplicate");
+    }
 
     private void assertNextTotal(long expectedTotal) {
         appendPayment("next", 100);
