@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unprocessed records of one stage and one depth, in a store. They are sorted by <em>merge time</em>: the largest valid
- * timestamp among a record and the buffered ones before it from the same source, whose order is thus kept.
+ * timestamp among a record and the buffered ones before it from the same source, whose order is thus kept. One task's
+ * records with equal merge times keep their order too, whatever their sources are.
  */
 final class StageBuffer {
     static final StoreDefinition DEFINITION = new StoreDefinition("#stage-buffer", StoreDefinition.Kind.KEY_VALUE, 0);
@@ -27,10 +28,13 @@ final class StageBuffer {
     private static final byte RECORD_KEY = 0;
     private static final byte SOURCE_KEY = 1;
     private static final byte MAX_TIME_KEY = 2;
+    private static final byte LAST_ADDED_KEY = 3;
     private static final int PREFIX_BYTES = Long.BYTES + 2;
     private static final int TIME_FIELD = 0;
-    private static final int SOURCE_FIELD = 1;
+    private static final int TASK_FIELD = 1;
     private static final int SEQUENCE_FIELD = 2;
+    private static final int SOURCE_FIELD = 3;
+    private static final long INPUT_ID_MASK = 0xFFFF_FFFFL;
     private static final int NO_EPOCH = -1;
 
     private final KeyValueBuffer store;
@@ -56,7 +60,10 @@ final class StageBuffer {
         byte[] unknownKey = store.get(encodeKey(SOURCE_KEY, StageOrigin.UNKNOWN.sourceId()));
         long mergeTimeMs =
                 Math.max(timeMs, Math.max(readField(previousKey, TIME_FIELD), readField(unknownKey, TIME_FIELD)));
-        byte[] key = encodeKey(RECORD_KEY, mergeTimeMs, sourceId, readField(previousKey, SEQUENCE_FIELD) + 1);
+        long taskId = sourceId | INPUT_ID_MASK;
+        long sequence = readField(store.get(encodeKey(LAST_ADDED_KEY)), SEQUENCE_FIELD) + 1;
+        byte[] key = encodeKey(RECORD_KEY, mergeTimeMs, taskId, sequence, sourceId);
+        store.put(encodeKey(LAST_ADDED_KEY), key);
         records.put(key, encodeRecord(record, defect));
         store.put(sourceKey, key);
         if (mergeTimeMs > getMaxTimeMs()) {
@@ -99,13 +106,16 @@ final class StageBuffer {
     void removeFirst() {
         byte[] key = Objects.requireNonNull(records.peekKey());
         records.delete(key);
-        byte[] sourceKey = encodeKey(SOURCE_KEY, readField(key, SOURCE_FIELD));
+        // A key with only three fields has its source ID in TASK_FIELD.
+        boolean hasSourceField = key.length > PREFIX_BYTES + SOURCE_FIELD * Long.BYTES;
+        byte[] sourceKey = encodeKey(SOURCE_KEY, readField(key, hasSourceField ? SOURCE_FIELD : TASK_FIELD));
         if (Arrays.equals(key, store.get(sourceKey))) {
             store.delete(sourceKey);
         }
         if (records.peekKey() == null) {
             maxTimeMs = 0;
             store.delete(encodeKey(MAX_TIME_KEY));
+            store.delete(encodeKey(LAST_ADDED_KEY));
         }
     }
 

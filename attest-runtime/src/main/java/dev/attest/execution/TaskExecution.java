@@ -13,6 +13,7 @@ import dev.attest.program.FailurePolicy;
 import dev.attest.program.LogQueries;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
+import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputPosition;
@@ -124,6 +125,7 @@ final class TaskExecution implements Execution {
         }
 
         if (scheduler == null) {
+            checkBuffersAreRead();
             scheduler = new Scheduler(application, scope);
         }
         scope.getAccess().enter();
@@ -288,6 +290,19 @@ final class TaskExecution implements Execution {
     public void close() {
         reloads.forEach(TableReload::close);
         inputs.forEach(input -> input.getQueue().close());
+    }
+
+    /** An input's position is past its buffered records, which only a {@link StageOrder} with that stage reads. */
+    private void checkBuffersAreRead() {
+        for (InputRunner<?, ?> input : inputs) {
+            if (StageOffsets.hasUnprocessedRecords(drainedProgress, input.getTopic())
+                    && (stageOrder == null || !input.getChecks().isRepartitionStage())) {
+                String reason = "the task has buffered records of repartition stage " + input.getTopic()
+                        + ", which this version of the application does not buffer. Deploy the previous version, and"
+                        + " pause the producers until the input lag is 0 before you deploy this one";
+                throw new ProcessingException(reason, new IllegalStateException(reason));
+            }
+        }
     }
 
     private boolean reloadTable() {
