@@ -234,9 +234,16 @@ public final class TransactionalProducer implements AutoCloseable {
                 PackedRecords.concatenate(List.of(outputs, changelogRecords, indexes)), current, appendedWrites);
         appendedWrites.clear();
         long encodedMs = BrokerConnections.getNowMs();
-        addPartitions(current, writes.keySet());
+        Map<TopicPartition, PartitionWrite> knownWrites = new LinkedHashMap<>(writes);
+        knownWrites.keySet().removeIf(partition -> connections.getMetadata().fetch().partition(partition) == null);
+        addPartitions(current, knownWrites.keySet());
         long addedMs = BrokerConnections.getNowMs();
-        sender.sendAll(writes.values());
+        sender.sendAll(knownWrites.values());
+        if (knownWrites.size() < writes.size()) {
+            // A partition that the metadata lacks delays only its own write.
+            addPartitions(current, writes.keySet());
+            sender.sendAll(writes.values().stream().filter(write -> !knownWrites.containsKey(write.partition)).toList());
+        }
         Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
         publishReceipts(tasks, ranges, current);
         long sentMs = BrokerConnections.getNowMs();
