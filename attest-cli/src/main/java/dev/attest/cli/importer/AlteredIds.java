@@ -25,6 +25,7 @@ final class AlteredIds {
             new Trace("=\".*\"|'\\d+|'.*'", "the ID without a spreadsheet's formula or quotes"),
             new Trace(
                     "\\\\N|NULL|#N/A|#(REF|VALUE|NUM|DIV/0)!|#NAME\\?", "an ID instead of a marker of a missing value"),
+            new Trace("\\\\x(?:[0-9a-f]{2})++", "text instead of the hexadecimal form of a bytea column"),
             // A dump of PostgreSQL or MySQL has no backslash outside these sequences.
             new Trace(
                     "(?:[^\\\\]*+\\\\(?:[\\\\0bfnrtvZ\"',;|\\t\\r\\n]|\\z))++[^\\\\]*+",

@@ -187,6 +187,7 @@ class FileImportTest {
                 "NULL",
                 "\"q\"",
                 "#N/A",
+                "\\x706c61696e2d31",
                 "A\\\\2027",
                 "a\\tb"
             })

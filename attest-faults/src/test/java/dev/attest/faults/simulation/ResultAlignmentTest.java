@@ -399,7 +399,10 @@ class ResultAlignmentTest extends RecoveryTestBase {
         int resultCount = readTopic(OUTPUT).size();
         byte[] payment =
                 "{\"payment_id\":\"a\",\"amount_minor\":1,\"currency\":\"EUR\"}".getBytes(StandardCharsets.UTF_8);
-        environment.cluster().append(new ProducerRecord<>(input, 0, readDiskCommit().progress().streamTimeMs(), merchant, payment));
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(
+                        input, 0, readDiskCommit().progress().streamTimeMs(), merchant, payment));
         runFor(5_000);
         assertThat(parseTotal(readTopic(OUTPUT).get(resultCount)))
                 .isEqualTo("\"total_minor\":1001,\"payment_count\":2");

@@ -235,14 +235,18 @@ public final class TransactionalProducer implements AutoCloseable {
         appendedWrites.clear();
         long encodedMs = BrokerConnections.getNowMs();
         Map<TopicPartition, PartitionWrite> knownWrites = new LinkedHashMap<>(writes);
-        knownWrites.keySet().removeIf(partition -> connections.getMetadata().fetch().partition(partition) == null);
+        knownWrites
+                .keySet()
+                .removeIf(partition -> connections.getMetadata().fetch().partition(partition) == null);
         addPartitions(current, knownWrites.keySet());
         long addedMs = BrokerConnections.getNowMs();
         sender.sendAll(knownWrites.values());
         if (knownWrites.size() < writes.size()) {
             // A partition that the metadata lacks delays only its own write.
             addPartitions(current, writes.keySet());
-            sender.sendAll(writes.values().stream().filter(write -> !knownWrites.containsKey(write.partition)).toList());
+            sender.sendAll(writes.values().stream()
+                    .filter(write -> !knownWrites.containsKey(write.partition))
+                    .toList());
         }
         Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
         publishReceipts(tasks, ranges, current);
