@@ -118,4 +118,34 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
         }
         return checksum;
     }
+
+    /** Export version 1 does not state its window, but holds only IDs that were inside it. Refuses a shorter one. */
+    void requireIdsInWindow(long windowSeconds) throws IOException {
+        Map<Long, Long> streamTimesMs = new HashMap<>();
+        positions.stream()
+                .filter(position -> position.content() == null)
+                .forEach(position -> streamTimesMs.merge((long) position.partition(), position.streamTimeMs(), Math::min));
+        if (streamTimesMs.isEmpty()) {
+            return;
+        }
+        long maxAgeSeconds = 0;
+        Map<Field, String> row = new EnumMap<>(Field.class);
+        for (Path file : files) {
+            try (RowReader reader = RowReader.open(file)) {
+                for (row.clear(); reader.readRow(row) && row.containsKey(Field.PAYMENT_ID); row.clear()) {
+                    long timeMs = streamTimesMs.getOrDefault(RowDecoder.decodeInteger(row, Field.PARTITION, 0), 0L);
+                    maxAgeSeconds = Math.max(maxAgeSeconds, (timeMs - RowDecoder.decodeInteger(row, Field.TIMESTAMP_MS, 0)) / 1000);
+                }
+            } catch (InvalidRowException e) {
+                // FileImport reports it with its line.
+            } catch (UncheckedIOException e) {
+                throw FileImport.createReadError(file, e);
+            }
+        }
+        if (maxAgeSeconds > windowSeconds) {
+            throw new ConfigurationException("The application's window of " + windowSeconds
+                    + " s would drop IDs of the backup, which are up to " + maxAgeSeconds
+                    + " s old; start the workers with the exported application's --window");
+        }
+    }
 }

@@ -85,13 +85,14 @@ final class Restore {
         }
     }
 
-    private static void checkApplication(Backup backup, ApplicationMetadata metadata) {
+    private static void checkApplication(Backup backup, ApplicationMetadata metadata) throws IOException {
         if (!metadata.hasLevel3()) {
             throw new ConfigurationException("The application has feature level "
                     + metadata.control().getFeatureLevel().getNumber()
                     + ", and a restore needs 3; see 'attest upgrade'");
         }
         long windowSeconds = metadata.getWindowSeconds();
+        backup.requireIdsInWindow(windowSeconds);
         for (SnapshotPosition position : backup.positions()) {
             TaskContent content = position.content();
             if (content != null && content.windowSeconds() > windowSeconds) {

@@ -1,5 +1,7 @@
 package dev.attest.faults.library;
 
+import dev.attest.faults.process.CommandResult;
+import dev.attest.faults.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -132,6 +134,29 @@ class RestoreIT {
             assertThat(restored.readTotals()).isEqualTo(backup.readTotals());
             assertThat(restored.readRows("totals", "opening_total_minor")).containsExactly(List.of("unknown"));
         }
+    }
+
+    @Test
+    void backupOfExportVersion1NeedsAWindowThatHoldsItsIds(@TempDir Path backup) throws IOException {
+        Files.writeString(backup.resolve("positions.csv"), "partition,next_offset,stream_time_ms\n0,2,1701000000000\n");
+        Path ids = Files.writeString(
+                backup.resolve("ids-00000.csv"),
+                "merchant_id,payment_id,timestamp_ms,partition,partition_count,export_version\nm,a,1700000000000,0,1,1\n");
+        try (var target = new MigratingApplication(cluster, directory, "narrower", "narrower", 1)) {
+            target.startWorker("--await-cutover");
+
+            assertThat(target.importFiles(List.of(ids)).requireExitCode(2)).contains("up to 1000000 s old");
+        }
+    }
+
+    @Test
+    @KnownBug("exit code for a file that ends inside quotes")
+    void csvThatIsCutInsideItsLastQuotedFieldIsRefused() throws IOException {
+        Path file = Files.writeString(directory.resolve("cut.csv"), "merchant_id,currency,payment_count,total_minor\nm,EUR,5,\"12");
+
+        assertThat(CommandResult.runAttest("import", "--dry-run", "--bootstrap-server=" + cluster.getBootstrapServers(), "--application-id=cut", "--input=cut-input", file.toString()).exitCode())
+                .as("exit code for a file that ends inside quotes")
+                .isEqualTo(2);
     }
 
     @Test
