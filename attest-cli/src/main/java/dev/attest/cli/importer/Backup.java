@@ -124,7 +124,8 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
         Map<Long, Long> streamTimesMs = new HashMap<>();
         positions.stream()
                 .filter(position -> position.content() == null)
-                .forEach(position -> streamTimesMs.merge((long) position.partition(), position.streamTimeMs(), Math::min));
+                .forEach(position ->
+                        streamTimesMs.merge((long) position.partition(), position.streamTimeMs(), Math::min));
         if (streamTimesMs.isEmpty()) {
             return;
         }
@@ -134,7 +135,8 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
             try (RowReader reader = RowReader.open(file)) {
                 for (row.clear(); reader.readRow(row) && row.containsKey(Field.PAYMENT_ID); row.clear()) {
                     long timeMs = streamTimesMs.getOrDefault(RowDecoder.decodeInteger(row, Field.PARTITION, 0), 0L);
-                    maxAgeSeconds = Math.max(maxAgeSeconds, (timeMs - RowDecoder.decodeInteger(row, Field.TIMESTAMP_MS, 0)) / 1000);
+                    maxAgeSeconds = Math.max(
+                            maxAgeSeconds, (timeMs - RowDecoder.decodeInteger(row, Field.TIMESTAMP_MS, 0)) / 1000);
                 }
             } catch (InvalidRowException e) {
                 // FileImport reports it with its line.

@@ -1,12 +1,12 @@
 package dev.attest.faults.library;
 
-import dev.attest.faults.process.CommandResult;
-import dev.attest.faults.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
+import dev.attest.faults.KnownBug;
+import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -152,9 +152,17 @@ class RestoreIT {
     @Test
     @KnownBug("exit code for a file that ends inside quotes")
     void csvThatIsCutInsideItsLastQuotedFieldIsRefused() throws IOException {
-        Path file = Files.writeString(directory.resolve("cut.csv"), "merchant_id,currency,payment_count,total_minor\nm,EUR,5,\"12");
+        Path file = Files.writeString(
+                directory.resolve("cut.csv"), "merchant_id,currency,payment_count,total_minor\nm,EUR,5,\"12");
 
-        assertThat(CommandResult.runAttest("import", "--dry-run", "--bootstrap-server=" + cluster.getBootstrapServers(), "--application-id=cut", "--input=cut-input", file.toString()).exitCode())
+        assertThat(CommandResult.runAttest(
+                                "import",
+                                "--dry-run",
+                                "--bootstrap-server=" + cluster.getBootstrapServers(),
+                                "--application-id=cut",
+                                "--input=cut-input",
+                                file.toString())
+                        .exitCode())
                 .as("exit code for a file that ends inside quotes")
                 .isEqualTo(2);
     }
