@@ -30,6 +30,10 @@ final class KafkaOverrides {
     private static final List<KafkaScope> CLIENTS = List.of(KafkaScope.ADMIN, KafkaScope.CONSUMER, KafkaScope.PRODUCER);
     private static final int MAX_COMPARED_KEY_LENGTH = 100;
     private static final int MAX_MISSPELLING_DISTANCE = 2;
+
+    /** A PEM boundary or a line of Base64, which a properties file without line continuations turns into a key. */
+    private static final Pattern PEM_LINE_PATTERN = Pattern.compile(".*-----(BEGIN|END).*|[A-Za-z0-9+/]{32,}");
+
     private static final Pattern PLUGIN_KEY_PATTERN =
             Pattern.compile("(\\w+\\.)?((ssl|sasl)\\..*\\.class|security\\.providers)");
 
@@ -79,6 +83,10 @@ final class KafkaOverrides {
         Set<String> pluginKeys = listPluginKeys(keys);
         for (String key : kafkaKeys) {
             if (!validKeys.contains(key) && !pluginKeys.contains(key)) {
+                if (kafkaKeys.stream().anyMatch(PEM_LINE_PATTERN.asMatchPredicate())) {
+                    throw new ConfigurationException(
+                            "A configuration key is a line of PEM text: end each continued line, as of ssl.keystore.key, with a backslash");
+                }
                 String prefix = shortenKey(key);
                 String nearest = Collections.min(
                         validKeys, Comparator.comparingInt(validKey -> computeEditDistance(prefix, validKey)));
@@ -98,6 +106,7 @@ final class KafkaOverrides {
         Set<String> validKeys = listValidKeys();
         return keys.stream()
                 .filter(key -> !isWorkerKey(key) && !key.startsWith(KafkaScope.TOPIC.getPrefix()))
+                .filter(PEM_LINE_PATTERN.asMatchPredicate().negate())
                 .filter(key -> validKeys.stream()
                         .allMatch(
                                 validKey -> computeEditDistance(shortenKey(key), validKey) > MAX_MISSPELLING_DISTANCE))

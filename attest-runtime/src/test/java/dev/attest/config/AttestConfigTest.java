@@ -97,6 +97,15 @@ class AttestConfigTest {
                 .hasMessageContaining("nearest valid key is bootstrap.servers");
     }
 
+    @ParameterizedTest
+    @CsvSource({"+CE9lK7x, -----END", "+Q, -----END", "MIIEvQIBADANBgkqhkiG9w0BAQEFAASC, client.id"})
+    void lineOfAPastedPrivateKeyIsNotPrinted(String line, String otherKey) {
+        assertThatThrownBy(() -> createConfig(Map.of(line, "", otherKey, "")))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageNotContaining(line)
+                .hasMessageContaining("backslash");
+    }
+
     @Test
     void redactsSecrets() {
         AttestConfig config =
