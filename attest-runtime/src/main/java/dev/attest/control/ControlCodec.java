@@ -66,6 +66,10 @@ public final class ControlCodec {
     private static final int BASELINE = 34;
     private static final int SHARED_OUTPUT = 36;
     private static final int CANDIDATE_UPDATE = 33;
+
+    /** Has the layout of {@link #CANDIDATE_UPDATE}. A reader that knows no reset skips this type. */
+    private static final int CANDIDATE_RESET = 37;
+
     private static final int PENDING_DEAD_LETTER = 44;
     private static final int COMMIT_SUPPLEMENT = 50;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
@@ -247,7 +251,7 @@ public final class ControlCodec {
                     .writeLong(endpoint.timeoutMs())
                     .writeLong(endpoint.incarnation());
         } else if (record instanceof CandidateUpdate update) {
-            writer.writeLong(CANDIDATE_UPDATE)
+            writer.writeLong(update.kind() == CandidateUpdate.Kind.RESET ? CANDIDATE_RESET : CANDIDATE_UPDATE)
                     .writeUuid(update.nonce())
                     .writeLong(update.epoch())
                     .writeEnum(update.kind())
@@ -331,7 +335,7 @@ public final class ControlCodec {
                 && type != BASELINE
                 && type != COMMIT_SUPPLEMENT
                 && type != SHARED_OUTPUT
-                && type != CANDIDATE_UPDATE
+                && type != CANDIDATE_UPDATE && type != CANDIDATE_RESET
                 && type != PENDING_DEAD_LETTER) {
             return new ControlRecord.Unknown(type);
         }
@@ -393,7 +397,7 @@ public final class ControlCodec {
                         reader.readLong(),
                         reader.readLong());
             case PARTITIONER_REVOCATION -> new PartitionerRevocation(reader.readCount(), Partitioner.ANY);
-            case CANDIDATE_UPDATE ->
+            case CANDIDATE_UPDATE, CANDIDATE_RESET ->
                 new CandidateUpdate(
                         reader.readUuid(),
                         reader.readCount(),

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,18 @@ class ControlCodecTest {
                         .toList())
                 .usingRecursiveComparison()
                 .isEqualTo(RECORDS);
+    }
+
+    @Test
+    void candidateResetHasItsOwnOptionalType() {
+        var reset = new ControlRecord.CandidateUpdate(new UUID(5, 6), 1, ControlRecord.CandidateUpdate.Kind.RESET, 2, FeatureLevel.LEVEL_3, List.of());
+        byte[] value = ControlCodec.encodeValue(reset);
+        WireReader wrapper = new WireReader("wrapper", value, 1);
+        assertThat(List.of(wrapper.readCount(), wrapper.readCount())).containsExactly(3, Integer.MAX_VALUE);
+        WireReader content = new WireReader("reset", Base64.getDecoder().decode(wrapper.readString()), 2);
+
+        assertThat(content.readCount()).as("record type").isEqualTo(37);
+        assertThat(ControlCodec.decodeValue(value)).isEqualTo(reset);
     }
 
     @Test
