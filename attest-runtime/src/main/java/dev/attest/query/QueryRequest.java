@@ -3,6 +3,7 @@ package dev.attest.query;
 import dev.attest.api.Partitioner;
 import dev.attest.control.WireReader;
 import dev.attest.control.WireWriter;
+import dev.attest.peer.PeerNetwork;
 import dev.attest.program.TaskAnswer;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +31,11 @@ record QueryRequest(String name, byte[] key, List<Integer> partitions) {
         return request;
     }
 
+    /** Encodes a prefix of {@code answers} that fits one peer message, or else the first. The router requests the rest again. */
     static byte[] encodeAnswers(List<TaskAnswer> answers) {
         WireWriter writer = new WireWriter(FORMAT_VERSION);
-        return writer.writeList(answers, answer -> writeAnswer(writer, answer)).toByteArray();
+        byte[] bytes = writer.writeList(answers, answer -> writeAnswer(writer, answer)).toByteArray();
+        return bytes.length <= PeerNetwork.MAX_RESPONSE_BYTES || answers.size() == 1 ? bytes : encodeAnswers(answers.subList(0, answers.size() / 2));
     }
 
     private static void writeAnswer(WireWriter writer, TaskAnswer answer) {

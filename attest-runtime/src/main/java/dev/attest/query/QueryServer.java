@@ -18,6 +18,9 @@ final class QueryServer {
     static final long TIMEOUT_MS = 1_000;
     private static final int MAX_PENDING_COUNT = 1_024;
 
+    /** Bounds the reads for one request. The router requests the other tasks again, unless its locator excludes them by then. */
+    private static final int MAX_TASK_COUNT = 16;
+
     /** A worker that is cut off together with a changelog's leader stops answering before that leader is replaced. */
     private static final long CONTROL_TIMEOUT_MS = 1_500;
 
@@ -46,7 +49,7 @@ final class QueryServer {
             result.completeExceptionally(
                     new QueryException("the owner has read no control record for " + CONTROL_TIMEOUT_MS + " ms"));
         } else if (timer.admitResult(result, () -> "the owner cannot confirm its state against the changelog")) {
-            List<CompletableFuture<TaskAnswer>> answers = request.partitions().stream()
+            List<CompletableFuture<TaskAnswer>> answers = request.partitions().stream().limit(MAX_TASK_COUNT)
                     .map(partition -> requestStableOffset(partition)
                             .thenCompose(stableOffset -> readTask(request, partition, stableOffset, result)))
                     .toList();
@@ -72,14 +75,15 @@ final class QueryServer {
             return CompletableFuture.failedFuture(new QueryException("the query has timed out"));
         }
         int taskCount = context.monitor().getChangelog().getPartitionCount();
-        return tasks.readCommitted(
+        CompletableFuture<Read> pendingRead = tasks.readCommitted(
                         partition,
                         (state, commit) -> new Read(
                                 context.program()
                                         .answerQuery(
                                                 request.name(), request.key(), partition, taskCount, state, commit),
-                                commit))
-                .thenCompose(read -> freshness
+                                commit));
+        var unused = result.whenComplete((answers, failure) -> pendingRead.cancel(false));
+        return pendingRead.thenCompose(read -> freshness
                         .isLastCommit(partition, read.commit(), stableOffset)
                         .thenCompose(isLast -> isLast
                                 ? CompletableFuture.completedFuture(read.answer())

@@ -2,6 +2,7 @@ package dev.attest.task;
 
 import dev.attest.control.Agreement;
 import dev.attest.runtime.AbandonedCallError;
+import dev.attest.runtime.Clock;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.StateReader;
 import dev.attest.store.TaskStore;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedReads {
     /** Bounds the threads, and the delay of processing, that a function which always hangs can cost. */
     private static final int MAX_ABANDONED_THREAD_COUNT = 4;
+
+    /** A step starts no further read after this time, so that processing continues. */
+    private static final long TIME_SLICE_MS = 5;
 
     private record Read<T>(BiFunction<StateReader, @Nullable CommitPoint, T> function, CompletableFuture<T> result) {}
 
@@ -42,15 +46,24 @@ public final class CommittedReads {
         return read.result();
     }
 
-    void answerAll(TaskStore store, Agreement agreement) {
+    /** Answers the queued reads that are not cancelled for one time slice, and returns whether the queue is empty. */
+    boolean answerAll(TaskStore store, Agreement agreement, Clock clock) {
         failAbandonedCall();
         abandonedThreads.removeIf(thread -> !thread.isAlive());
+        if (queue.isEmpty()) {
+            return true;
+        }
+        long deadlineMs = clock.getMonotonicMs() + TIME_SLICE_MS;
         for (int count = queue.size(); count > 0; count--) {
             Read<?> read = queue.poll();
-            if (read != null) {
+            if (read != null && !read.result().isDone()) {
                 answerRead(read, store, agreement);
+                if (clock.getMonotonicMs() >= deadlineMs) {
+                    break;
+                }
             }
         }
+        return queue.isEmpty();
     }
 
     private <T> void answerRead(Read<T> read, TaskStore store, Agreement agreement) {

@@ -384,7 +384,9 @@ public final class Task {
             reporter.markWaiting(host.getNowMs());
         }
         try {
-            reads.answerAll(copy.open(), task.getAgreement());
+            if (!reads.answerAll(copy.open(), task.getAgreement(), context.clock())) {
+                host.wake();
+            }
         } catch (InterruptedStoreException e) {
             LOGGER.warn(
                     "Task {}: a query failed inside the store, which is verified again: {}", partition, e.getMessage());
