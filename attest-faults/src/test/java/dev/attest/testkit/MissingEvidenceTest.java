@@ -116,6 +116,20 @@ class MissingEvidenceTest {
         assertThat(readResults()).isNotEmpty().as("results of two IDs").containsExactly("first", "second");
     }
 
+    @Test
+    @KnownBug("results under the slow worker")
+    void futureTimestampsStillWaitAfterASlowWorkerTakesOver() {
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
+        IntStream.range(0, 4).forEach(step -> appendRecord(INPUT, 0, "key", step * 55 * MINUTE_MS));
+        restartWorker(defineForwarding());
+        assertThat(readResults()).hasSize(2);
+
+        workerClockOffsetMs = -25 * MINUTE_MS;
+        restartWorker(defineForwarding());
+
+        assertThat(readResults()).as("results under the slow worker").hasSize(2);
+    }
+
     private void holdLevel() {
         var hold = new ControlWriter(cluster.connect(), TOPICS.getControl()).append(new ControlRecord.LevelHold());
         assertThat(scheduler.runUntil(hold::isDone, 10_000)).isTrue();

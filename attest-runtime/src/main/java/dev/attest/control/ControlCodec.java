@@ -335,7 +335,8 @@ public final class ControlCodec {
                 && type != BASELINE
                 && type != COMMIT_SUPPLEMENT
                 && type != SHARED_OUTPUT
-                && type != CANDIDATE_UPDATE && type != CANDIDATE_RESET
+                && type != CANDIDATE_UPDATE
+                && type != CANDIDATE_RESET
                 && type != PENDING_DEAD_LETTER) {
             return new ControlRecord.Unknown(type);
         }

@@ -34,8 +34,11 @@ record QueryRequest(String name, byte[] key, List<Integer> partitions) {
     /** Encodes a prefix of {@code answers} that fits one peer message, or else the first. The router requests the rest again. */
     static byte[] encodeAnswers(List<TaskAnswer> answers) {
         WireWriter writer = new WireWriter(FORMAT_VERSION);
-        byte[] bytes = writer.writeList(answers, answer -> writeAnswer(writer, answer)).toByteArray();
-        return bytes.length <= PeerNetwork.MAX_RESPONSE_BYTES || answers.size() == 1 ? bytes : encodeAnswers(answers.subList(0, answers.size() / 2));
+        byte[] bytes =
+                writer.writeList(answers, answer -> writeAnswer(writer, answer)).toByteArray();
+        return bytes.length <= PeerNetwork.MAX_RESPONSE_BYTES || answers.size() == 1
+                ? bytes
+                : encodeAnswers(answers.subList(0, answers.size() / 2));
     }
 
     private static void writeAnswer(WireWriter writer, TaskAnswer answer) {

@@ -49,7 +49,8 @@ final class QueryServer {
             result.completeExceptionally(
                     new QueryException("the owner has read no control record for " + CONTROL_TIMEOUT_MS + " ms"));
         } else if (timer.admitResult(result, () -> "the owner cannot confirm its state against the changelog")) {
-            List<CompletableFuture<TaskAnswer>> answers = request.partitions().stream().limit(MAX_TASK_COUNT)
+            List<CompletableFuture<TaskAnswer>> answers = request.partitions().stream()
+                    .limit(MAX_TASK_COUNT)
                     .map(partition -> requestStableOffset(partition)
                             .thenCompose(stableOffset -> readTask(request, partition, stableOffset, result)))
                     .toList();
@@ -76,18 +77,17 @@ final class QueryServer {
         }
         int taskCount = context.monitor().getChangelog().getPartitionCount();
         CompletableFuture<Read> pendingRead = tasks.readCommitted(
-                        partition,
-                        (state, commit) -> new Read(
-                                context.program()
-                                        .answerQuery(
-                                                request.name(), request.key(), partition, taskCount, state, commit),
-                                commit));
+                partition,
+                (state, commit) -> new Read(
+                        context.program()
+                                .answerQuery(request.name(), request.key(), partition, taskCount, state, commit),
+                        commit));
         var unused = result.whenComplete((answers, failure) -> pendingRead.cancel(false));
         return pendingRead.thenCompose(read -> freshness
-                        .isLastCommit(partition, read.commit(), stableOffset)
-                        .thenCompose(isLast -> isLast
-                                ? CompletableFuture.completedFuture(read.answer())
-                                : readTask(request, partition, stableOffset, result)));
+                .isLastCommit(partition, read.commit(), stableOffset)
+                .thenCompose(isLast -> isLast
+                        ? CompletableFuture.completedFuture(read.answer())
+                        : readTask(request, partition, stableOffset, result)));
     }
 
     void poll(Scheduling scheduling) {

@@ -54,7 +54,8 @@ class ControlCodecTest {
 
     @Test
     void candidateResetHasItsOwnOptionalType() {
-        var reset = new ControlRecord.CandidateUpdate(new UUID(5, 6), 1, ControlRecord.CandidateUpdate.Kind.RESET, 2, FeatureLevel.LEVEL_3, List.of());
+        var reset = new ControlRecord.CandidateUpdate(
+                new UUID(5, 6), 1, ControlRecord.CandidateUpdate.Kind.RESET, 2, FeatureLevel.LEVEL_3, List.of());
         byte[] value = ControlCodec.encodeValue(reset);
         WireReader wrapper = new WireReader("wrapper", value, 1);
         assertThat(List.of(wrapper.readCount(), wrapper.readCount())).containsExactly(3, Integer.MAX_VALUE);

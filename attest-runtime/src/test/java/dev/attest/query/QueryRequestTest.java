@@ -13,10 +13,13 @@ class QueryRequestTest {
     @Test
     void responseOmitsTheAnswersThatExceedTheMessageLimit() {
         byte[] response = QueryRequest.encodeAnswers(IntStream.range(0, 8)
-                .mapToObj(partition -> new TaskAnswer(partition, 1, new TreeMap<>(), Partitioner.ANY, new byte[900_000]))
+                .mapToObj(
+                        partition -> new TaskAnswer(partition, 1, new TreeMap<>(), Partitioner.ANY, new byte[900_000]))
                 .toList());
 
         assertThat(response.length).isLessThanOrEqualTo(PeerNetwork.MAX_RESPONSE_BYTES);
-        assertThat(QueryRequest.decodeAnswers(response)).extracting(TaskAnswer::partition).containsExactly(0, 1, 2, 3);
+        assertThat(QueryRequest.decodeAnswers(response))
+                .extracting(TaskAnswer::partition)
+                .containsExactly(0, 1, 2, 3);
     }
 }

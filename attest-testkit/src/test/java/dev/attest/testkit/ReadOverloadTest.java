@@ -3,21 +3,16 @@ package dev.attest.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
-import dev.attest.api.Partitioning;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.runtime.Clock;
-import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
-import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Reads of committed state, each of which advances the worker's monotonic clock by 1 ms. */
 class ReadOverloadTest {
@@ -29,7 +24,10 @@ class ReadOverloadTest {
     @BeforeEach
     void startWorker() {
         ApplicationProgram program = new ApplicationProgram(
-                Application.builder().addInput(Fixtures.INPUT, task -> record -> {}).build(), TestDriver.APPLICATION_ID);
+                Application.builder()
+                        .addInput(Fixtures.INPUT, task -> record -> {})
+                        .build(),
+                TestDriver.APPLICATION_ID);
         cluster.createTopics(program.getTopics(), 2, 1 << 20);
         Clock clock = new Clock() {
             @Override
@@ -58,7 +56,8 @@ class ReadOverloadTest {
     @Test
     void backlogOfReadsYieldsTheThreadToTheOtherTask() {
         List<List<CompletableFuture<Integer>>> readsByTask = Stream.of(0, 1)
-                .map(partition -> Stream.generate(() -> submitRead(partition)).limit(100).toList())
+                .map(partition ->
+                        Stream.generate(() -> submitRead(partition)).limit(100).toList())
                 .toList();
         scheduler.runFor(1_000);
 
