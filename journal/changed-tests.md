@@ -55,3 +55,17 @@ An independent model reviewer read both changes, the code and one worker log, an
 
 - **As strict: `SlowReseedTest`.** The injector polled every millisecond and could miss a shorter transaction. It now runs after each change of the changelog. Timeouts, delays and assertions are unchanged, and a missed injection still fails the assertion on elapsed time.
 - **As strict: `LogDamageIT#rebuildsFromALogThatLostCommits`.** The old test was wrong to require `REBUILD`: if a copy catches up before its placement, `Task.advanceFollowing` calls `finishRebuild`, which clears the rebuild reason, so the verdict is `REUSE`. In the log, the worker joins with 0 local copies and reuses commits 7 and 6, with their original hashes, not the lost commits 12 and 10. The standby phase is not logged, so it is inferred. The new test requires that no manifest exists before the only worker starts, so either accepted reason implies a rebuild. `REUSE` of an empty state still fails, and the result checks are unchanged.
+
+## From c50d6b82 to 7437363d
+
+An independent model reviewer read these changes, and ran none of the old tests.
+
+**Weaker, and not yet restored**
+
+- `ReplayHazardsTest` is deleted, and nothing replaces its case of a negative timestamp whose ID recurs.
+- 51bd3f92: after seed 427 failed, the simulated operator confirms `--results-match` without a check, so a needless refusal passes. Results are still checked. Why that seed began to fail is unknown.
+- `ChaosIT`: after one long hang, no later round requires held records to recover unattended.
+- `OrdersModel` accepts a buffered sale's time without an upper bound.
+- `SlowReseedTest` lost its case of 90 s. Its replacement, `LargeReseedIT`, was not reviewed.
+
+**As strict, or justified:** 2abb8f27, 621cb2a3, `RestoreIT`, the successors of `ReplayRefusalTest`, `LateRequestIT`, `PartitionChecker`, the tests that lost `@KnownBug`, and the mutations.

@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.control.Agreement;
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.runtime.AbandonedCallError;
 import dev.attest.runtime.Clock;
 import dev.attest.store.CommitPoint;
@@ -73,10 +74,17 @@ public final class CommittedReads {
                             + abandonedThreads.size() + " earlier reads hang"));
             return;
         }
+        CommitPoint last = store.getLastCommit();
+        if (last != null && ReplayExpectation.isPending(last.header().progress())) {
+            read.result()
+                    .completeExceptionally(new IllegalStateException(
+                            "the task replays lost commits; it answers reads once its state matches its results"));
+            return;
+        }
         GuardedReader reader = null;
         try {
             reader = new GuardedReader(AgreedStores.readCommitted(store, agreement));
-            T value = callFunction(read, reader, store.getLastCommit());
+            T value = callFunction(read, reader, last);
             reader.rethrowStoreFailure();
             read.result().complete(value);
         } catch (AbandonedCallError e) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.faults.KnownBug;
+import dev.attest.faults.simulation.history.Event;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Total;
 import dev.attest.recovery.Resume;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,6 +137,31 @@ class ReplayComparisonTest extends RecoveryTestBase {
         assertThat(String.join("\n", runWorker()))
                 .as("result of the retry inside the window")
                 .contains("duplicate");
+    }
+
+    @Test
+    void readsAreRefusedUntilTheReplayHasMatched() {
+        appendPayment("first", 1);
+        runWorker();
+        long expectedOffset = environment.getPartition(input, 0).getOffsets().end();
+        loseCommitsAndResume();
+        List<Long> readOffsets = new ArrayList<>();
+        recorder.addInvariant(event -> {
+            if (event instanceof Event.StateRead read) {
+                readOffsets.add(
+                        read.commit().header().progress().positions().get(input).offset());
+            }
+        });
+
+        machine.setEnabled(true);
+        for (int elapsedMs = 0; elapsedMs < 20_000; elapsedMs++) {
+            fleet.listProcesses().forEach(process -> process.readCommitted(0));
+            runFor(1);
+        }
+
+        assertThat(readOffsets.stream().distinct())
+                .as("input offsets of the states that were read")
+                .containsExactly(expectedOffset);
     }
 
     private void assertNextTotal(long expectedTotal) {
