@@ -120,7 +120,7 @@ class MissingEvidenceTest {
     @KnownBug("results under the slow worker")
     void futureTimestampsStillWaitAfterASlowWorkerTakesOver() {
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
-        IntStream.range(0, 4).forEach(step -> appendRecord(INPUT, 0, "key", step * 55 * MINUTE_MS));
+        IntStream.range(0, 4).forEach(step -> appendRecord(INPUT, 0, "key", step * 55L * MINUTE_MS));
         restartWorker(defineForwarding());
         assertThat(readResults()).hasSize(2);
 
