@@ -89,17 +89,18 @@ class ChaosIT {
 
             ClientHistory history;
             CheckReport report;
-            boolean expectsCallTimeout;
+            int abandonedRoundCount = 0;
             try (FaultInjector injector = new FaultInjector(brokers, job, workers, 128 + 15);
                     RecordingReader reader = new RecordingReader(servers, job.getOutputTopic());
                     RecordedLoad load = new RecordedLoad(servers, job.getInputTopic(), WORKLOAD, EVENTS_PER_SECOND)) {
                 Random random = new Random(SEED);
                 for (int round = 1; round <= ROUND_COUNT; round++) {
                     runRound(injector, reader, random);
+                    boolean hasAbandonedCall = injector.pollExceededCallTimeout();
+                    abandonedRoundCount += hasAbandonedCall ? 1 : 0;
                     System.out.println("Round " + round + ": "
-                            + (injector.hasExceededCallTimeout() ? checkResultsWithRetries(job) : job.checkResults()));
+                            + (hasAbandonedCall ? checkResultsWithRetries(job) : job.checkResults()));
                 }
-                expectsCallTimeout = injector.hasExceededCallTimeout();
                 List<Send> sends = load.stopAndResend();
                 report = job.checkResults();
                 history = new ClientHistory(sends, reader.readToEnd());
@@ -109,6 +110,7 @@ class ChaosIT {
 
             checkClientHistory(job, history, report, new RecordingReader(servers, job.getOutputTopic()).readToEnd());
             checkChangelog(brokers.cluster(), job);
+            boolean expectsCallTimeout = abandonedRoundCount > 0;
             checkDisks(
                     job,
                     halt -> expectsCallTimeout

@@ -236,9 +236,9 @@ final class FaultInjector implements AutoCloseable {
         longestHangMs.accumulateAndGet((System.nanoTime() - startNanos) / 1_000_000, Math::max);
     }
 
-    /** Returns whether a processor has hung for so long that its call is abandoned. */
-    boolean hasExceededCallTimeout() {
-        return longestHangMs.get() >= 2L * ChaosIT.PROGRESS_TIMEOUT_MS;
+    /** Returns whether, since the previous poll, a processor has hung for so long that its call is abandoned. */
+    boolean pollExceededCallTimeout() {
+        return longestHangMs.getAndSet(0) >= 2L * ChaosIT.PROGRESS_TIMEOUT_MS;
     }
 
     private void holdMessages(Action action, Predicate<Request> filter, int durationMs) throws InterruptedException {
