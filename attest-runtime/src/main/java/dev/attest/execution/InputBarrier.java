@@ -3,6 +3,7 @@ package dev.attest.execution;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.HandlerTimes;
 import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
@@ -21,8 +22,14 @@ import org.slf4j.LoggerFactory;
  * those of the sources, then those of the stages ({@code journal/late-repartitioned-records.md}).
  */
 final class InputBarrier {
-    /** Waits until all tasks have processed the current records of {@code topics}, of the depths up to {@code depth}. */
-    record Round(List<String> topics, int depth) {}
+    /**
+     * Waits until all tasks have processed the current records of {@code topics}, and the timers and windows up to
+     * {@code handlerTimeMs}, of the depths up to {@code depth}.
+     */
+    record Round(List<String> topics, int depth, long handlerTimeMs) {}
+
+    /** The {@code handlerTimeMs} of a round that waits for no handler. */
+    static final long NO_HANDLERS = Long.MIN_VALUE;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(InputBarrier.class);
 
@@ -33,6 +40,7 @@ final class InputBarrier {
 
     private final List<Round> rounds;
     private final Supplier<Map<TopicPartition, Long>> limits;
+    private final HeldSources heldSources;
     private final List<InputQueue> queues;
     private final ExecutionContext context;
     private int roundIndex;
@@ -48,9 +56,11 @@ final class InputBarrier {
             List<Round> rounds,
             List<InputQueue> queues,
             Supplier<Map<TopicPartition, Long>> limits,
+            HeldSources heldSources,
             ExecutionContext context) {
         this.rounds = rounds;
         this.limits = limits;
+        this.heldSources = heldSources;
         this.queues = queues;
         this.context = context;
         nextWarningMs = context.clock().getMonotonicMs() + WARNING_INTERVAL_MS;
@@ -64,9 +74,9 @@ final class InputBarrier {
                 .filter(topic -> !stages.contains(topic))
                 .toList();
         List<Round> rounds = IntStream.range(0, stages.size())
-                .mapToObj(depth -> new Round(depth > 0 || sources.isEmpty() ? stages : sources, depth))
+                .mapToObj(depth -> new Round(depth > 0 || sources.isEmpty() ? stages : sources, depth, NO_HANDLERS))
                 .toList();
-        return new InputBarrier(rounds, queues, Map::of, context);
+        return new InputBarrier(rounds, queues, Map::of, new HeldSources(List.of(), context.progress()), context);
     }
 
     boolean isInFirstRound() {
@@ -92,6 +102,9 @@ final class InputBarrier {
         for (int index = 0; index < queues.size(); index++) {
             Request<Long> endOffset = ownEndOffsets.get(index);
             InputQueue queue = queues.get(index);
+            if (heldSources.isUnstarted(queue.getPartition().topic())) {
+                continue;
+            }
             if (!endOffset.poll() || !queue.hasReached(limitOffset(queue.getPartition(), endOffset.getResult()))) {
                 return false;
             }
@@ -113,12 +126,11 @@ final class InputBarrier {
         }
         Map<TopicPartition, PublishedOffset> committed = committedOffsets.getResult();
         committedOffsets = null;
+        heldSources.recordPublishedPartitions(committed.keySet());
         for (Map.Entry<TopicPartition, Long> end : endOffsets.getResult().entrySet()) {
-            PublishedOffset published = committed.get(end.getKey());
-            if ((published == null ? 0 : StageOffsets.getProcessedOffset(published, round.depth()))
-                    < limitOffset(end.getKey(), end.getValue())) {
-                waitDescription = "event time waits until the application's consumer group shows that " + end.getKey()
-                        + " is processed up to offset " + end.getValue();
+            String condition = findUnmetCondition(round, end.getKey(), end.getValue(), committed.get(end.getKey()));
+            if (condition != null) {
+                waitDescription = "event time waits until the application's consumer group shows that " + condition;
                 nextPollMs = Clock.computeNextTickMs(nowMs, POLL_INTERVAL_MS);
                 if (nowMs >= nextWarningMs) {
                     nextWarningMs = nowMs + WARNING_INTERVAL_MS;
@@ -128,6 +140,20 @@ final class InputBarrier {
             }
         }
         return true;
+    }
+
+    private @Nullable String findUnmetCondition(
+            Round round, TopicPartition partition, long endOffset, @Nullable PublishedOffset published) {
+        long processedOffset = published == null ? 0 : StageOffsets.getProcessedOffset(published, round.depth());
+        if (processedOffset < limitOffset(partition, endOffset) && !heldSources.isUnstarted(partition.topic())) {
+            return partition + " is processed up to offset " + endOffset;
+        }
+        if (published != null
+                && round.handlerTimeMs() != NO_HANDLERS
+                && HandlerTimes.parseMetadata(published).hasDueHandler(round.depth(), round.handlerTimeMs())) {
+            return "task " + partition.partition() + " has no timer or window up to time " + round.handlerTimeMs();
+        }
+        return null;
     }
 
     private long limitOffset(TopicPartition partition, long endOffset) {

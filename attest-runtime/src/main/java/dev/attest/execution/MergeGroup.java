@@ -5,6 +5,7 @@ import dev.attest.runtime.Stall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Inputs that are interleaved by timestamp. An unmerged input is a group by itself. */
@@ -101,9 +102,14 @@ final class MergeGroup {
                 : new Stall(wait.getStallCause(), "a record waits for " + wait.getMessage(), nowMs - waitStartMs);
     }
 
+    /** Returns whether a {@link ReplayGate} orders the inputs. */
+    boolean isReplayActive() {
+        return replayGate != null && replayGate.isActive();
+    }
+
     private boolean pollGates(InputRunner<?, ?> input) {
-        if (replayGate != null && replayGate.isActive()) {
-            return replayGate.admitFirstRecord(input);
+        if (isReplayActive()) {
+            return Objects.requireNonNull(replayGate).admitFirstRecord(input);
         }
         boolean isAdmitted = true;
         for (PriorityGate gate : gates) {

@@ -102,9 +102,13 @@ final class Scheduler {
 
     /** Returns the time of the first timer or window of the depths up to the current one, or {@link Long#MAX_VALUE}. */
     long findNextHandlerTimeMs() {
+        return findNextHandlerTimeMs(clocks.getDepth());
+    }
+
+    long findNextHandlerTimeMs(int maxDepth) {
         long timeMs = Long.MAX_VALUE;
         for (HandlerQueue queue : handlerQueues) {
-            byte[] key = queue.clock().getHandlerDepth() > clocks.getDepth()
+            byte[] key = queue.clock().getHandlerDepth() > maxDepth
                     ? null
                     : queue.entries().peekKey();
             timeMs = key == null ? timeMs : Math.min(timeMs, TimePrefix.getTimeMs(key));

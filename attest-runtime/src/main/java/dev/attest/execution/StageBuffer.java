@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unprocessed records of one stage and one depth, in a store. They are sorted by <em>merge time</em>: the largest valid
- * timestamp among a record and the buffered ones before it from the same source, whose order is thus kept. One task's
- * records with equal merge times keep their order too, whatever their sources are.
+ * timestamp among a record and the buffered ones before it from the same task, whose order is thus kept.
  */
 final class StageBuffer {
     static final StoreDefinition DEFINITION = new StoreDefinition("#stage-buffer", StoreDefinition.Kind.KEY_VALUE, 0);
@@ -54,18 +53,17 @@ final class StageBuffer {
 
     /** {@code defect} is the result of {@link FetchedRecords#getDefect}; a negative {@code timeMs} is invalid. */
     void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable String defect, long sourceId, long timeMs) {
-        byte[] sourceKey = encodeKey(SOURCE_KEY, sourceId);
-        byte[] previousKey = store.get(sourceKey);
-        // A record of unknown origin can be an earlier one of any source.
-        byte[] unknownKey = store.get(encodeKey(SOURCE_KEY, StageOrigin.UNKNOWN.sourceId()));
-        long mergeTimeMs =
-                Math.max(timeMs, Math.max(readField(previousKey, TIME_FIELD), readField(unknownKey, TIME_FIELD)));
-        long taskId = sourceId | INPUT_ID_MASK;
+        long taskId = sourceId & ~INPUT_ID_MASK;
+        long mergeTimeMs = timeMs;
+        // A stored key can name a single input, and a record of unknown origin can be an earlier one of any task.
+        for (long id : new long[] {taskId, sourceId, StageOrigin.UNKNOWN.sourceId()}) {
+            mergeTimeMs = Math.max(mergeTimeMs, readField(store.get(encodeKey(SOURCE_KEY, id)), TIME_FIELD));
+        }
         long sequence = readField(store.get(encodeKey(LAST_ADDED_KEY)), SEQUENCE_FIELD) + 1;
-        byte[] key = encodeKey(RECORD_KEY, mergeTimeMs, taskId, sequence, sourceId);
+        byte[] key = encodeKey(RECORD_KEY, mergeTimeMs, taskId | INPUT_ID_MASK, sequence, taskId);
         store.put(encodeKey(LAST_ADDED_KEY), key);
         records.put(key, encodeRecord(record, defect));
-        store.put(sourceKey, key);
+        store.put(encodeKey(SOURCE_KEY, taskId), key);
         if (mergeTimeMs > getMaxTimeMs()) {
             maxTimeMs = mergeTimeMs;
             store.put(encodeKey(MAX_TIME_KEY), key);

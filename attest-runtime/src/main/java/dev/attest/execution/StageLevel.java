@@ -7,6 +7,7 @@ import dev.attest.runtime.Stall;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -36,19 +37,19 @@ final class StageLevel {
     private final StreamClocks clocks;
     private final SourceLimits limits;
     private final Supplier<MergeGroup> sources;
-    private final Supplier<InputBarrier> barriers;
+    private final LongFunction<InputBarrier> barriers;
     private List<Long> processedOffsets;
     private @Nullable Cycle cycle;
     private boolean hasPassedBarrier;
 
-    /** {@code sources} gives the inputs that are merged with the stages. */
+    /** {@code sources} gives the inputs that are merged with the stages; {@code barriers} takes a cycle's time. */
     StageLevel(
             int depth,
             List<Stage> stages,
             StreamClocks clocks,
             SourceLimits limits,
             Supplier<MergeGroup> sources,
-            Supplier<InputBarrier> barriers,
+            LongFunction<InputBarrier> barriers,
             InputProgress progress) {
         this.depth = depth;
         this.stages = stages;
@@ -130,7 +131,7 @@ final class StageLevel {
                 sources.get().listInputs().stream()
                         .map(source -> new SourceEnd(source, source.requestEndOffset()))
                         .toList(),
-                barriers.get());
+                barriers.apply(timeMs));
     }
 
     private long continueCycle(Cycle current, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {

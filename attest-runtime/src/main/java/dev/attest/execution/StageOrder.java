@@ -41,6 +41,10 @@ final class StageOrder {
     private final MergeGroup mergedSources;
     private final boolean areMergedSourcesAtDepth1;
     private final SourceLimits limits;
+    private final SourceOrder sourceOrder;
+    private final HeldSources heldSources;
+    private final SharedTime sharedTime;
+    private final List<MergeGroup> sourceGroups = new ArrayList<>();
     private final List<StageLevel> levels = new ArrayList<>();
     private final Map<MergeGroup, Step> steps = new LinkedHashMap<>();
     private long idleTimeMs;
@@ -58,6 +62,8 @@ final class StageOrder {
                 .<InputRunner<?, ?>>map(stage -> stage.createBufferedRunner(application, context))
                 .toList();
         limits = new SourceLimits(listTopics(sources.stream()), context);
+        sourceOrder = new SourceOrder(limits);
+        heldSources = new HeldSources(sources, context.progress());
         mergedSources = new MergeGroup(
                 sources.stream()
                         .filter(source -> source.getMode() == InputMode.MERGED)
@@ -68,11 +74,14 @@ final class StageOrder {
                 && (hasSource(InputMode.UNTIMED) || hasSource(InputMode.UNMERGED))
                 && !hasSource(InputMode.HELD);
         scope.getTime().addDepths(stages.size() + (areMergedSourcesAtDepth1 ? 1 : 0), context.progress());
+        sharedTime = new SharedTime(countFeedingDepths(), listTopics(inputs.stream()), this::findLocalTimeMs, context);
 
+        sourceGroups.add(mergedSources);
         steps.put(mergedSources, (dueWork, action) -> isMergedWithStages() ? 0 : runSources(mergedSources, action));
         for (InputRunner<?, ?> source : sources) {
             if (source.getMode() != InputMode.MERGED) {
                 MergeGroup group = new MergeGroup(List.of(source), inputs);
+                sourceGroups.add(group);
                 steps.put(group, (dueWork, action) -> runSources(group, action));
             }
         }
@@ -80,6 +89,7 @@ final class StageOrder {
             MergeGroup group = new MergeGroup(List.of(stage), inputs);
             steps.put(group, (dueWork, action) -> bufferRecord(group));
         }
+        steps.put(new MergeGroup(List.of(), List.of()), (dueWork, action) -> sharedTime.runStep(dueWork));
         for (int depth = 0; depth <= clocks.getMaxDepth(); depth++) {
             addLevel(depth);
         }
@@ -120,7 +130,7 @@ final class StageOrder {
                 clocks,
                 limits,
                 () -> depth == 1 && isMergedWithStages() ? mergedSources : group,
-                () -> createBarrier(depth),
+                timeMs -> createBarrier(depth, timeMs),
                 context.progress());
         levels.add(level);
         steps.put(group, (dueWork, action) -> {
@@ -133,22 +143,34 @@ final class StageOrder {
      * Each lower depth takes one round. With handlers it takes a second one, because the records of the first can advance
      * their receivers' time, whose handlers can then write to a stage.
      */
-    private InputBarrier createBarrier(int depth) {
-        boolean hasHandlers =
-                !application.timers().isEmpty() || !application.windows().isEmpty();
+    private InputBarrier createBarrier(int depth, long timeMs) {
         List<InputBarrier.Round> rounds = new ArrayList<>();
         for (int lower = 0; lower < depth; lower++) {
+            boolean runsHandlers = hasHandlers() && (lower > 0 || hasTimedSourceAtDepth0());
+            long handlerTimeMs = runsHandlers && lower < sharedTime.getDepthCount() ? timeMs : InputBarrier.NO_HANDLERS;
             rounds.add(new InputBarrier.Round(
                     listTopics(Stream.concat(streamSources(lower), lower == 0 ? Stream.empty() : stages.stream())),
-                    lower));
-            if (hasHandlers && (lower > 0 || hasTimedSourceAtDepth0())) {
-                rounds.add(new InputBarrier.Round(listTopics(stages.stream()), lower));
+                    lower, handlerTimeMs));
+            if (runsHandlers) {
+                rounds.add(new InputBarrier.Round(listTopics(stages.stream()), lower, handlerTimeMs));
             }
         }
         List<InputQueue> queues = (depth == 0 ? streamSources(0) : stages.stream())
                 .map(InputRunner::getQueue)
                 .toList();
-        return new InputBarrier(rounds, queues, limits::pollOffsets, context);
+        return new InputBarrier(rounds, queues, limits::pollOffsets, heldSources, context);
+    }
+
+    private boolean hasHandlers() {
+        return !application.timers().isEmpty() || !application.windows().isEmpty();
+    }
+
+    /** Returns the number of depths, from 0 on, whose handlers can write records of a higher depth. */
+    private int countFeedingDepths() {
+        boolean hasProcessorAtDepth1 =
+                streamSources(1).anyMatch(source -> source.getBinding().findMaterializedStore() == null);
+        int depthCount = stages.size() + (hasProcessorAtDepth1 ? 1 : 0);
+        return hasHandlers() && (depthCount > 1 || hasTimedSourceAtDepth0()) ? depthCount : 0;
     }
 
     private Stream<InputRunner<?, ?>> streamSources(int depth) {
@@ -203,7 +225,16 @@ final class StageOrder {
                 && !group.isNeededToDrain()
                 && group.listInputs().stream().allMatch(limits::isReached);
         InputRunner<?, ?> source = isStopped ? null : group.selectInput();
-        return source == null ? 0 : processRecord.applyAsLong(source);
+        if (source == null) {
+            return 0;
+        }
+        for (MergeGroup other : sourceGroups) {
+            boolean isAtDepth0 = !other.equals(mergedSources) || !isMergedWithStages();
+            if (isAtDepth0 && !other.equals(group) && !sourceOrder.admitFirstRecord(source, other)) {
+                return 0;
+            }
+        }
+        return processRecord.applyAsLong(source);
     }
 
     private long bufferRecord(MergeGroup group) {
@@ -220,6 +251,7 @@ final class StageOrder {
         FetchedRecords records = stage.getQueue().getRecords();
         ConsumerRecord<byte[], byte[]> record = records.get(stage.getQueue().getFirstIndex());
         StageOrigin origin = StageOrigin.extractOrigin(record.headers());
+        heldSources.recordOrigin(origin);
         levels.get(Math.min(origin.depth(), clocks.getMaxDepth()))
                 .getBuffer(stages.indexOf(stage))
                 .addRecord(record, records.getDefect(), origin.sourceId(), timeMs);
@@ -229,6 +261,10 @@ final class StageOrder {
 
     /** Returns the stream time that every depth will reach. */
     long findLatestTimeMs() {
+        return sharedTime.findLatestTimeMs();
+    }
+
+    private long findLocalTimeMs() {
         return levels.stream()
                 .mapToLong(StageLevel::getBufferedTimeMs)
                 .reduce(Math.max(idleTimeMs, clocks.getTimeMs(0)), Math::max);
@@ -269,6 +305,8 @@ final class StageOrder {
     }
 
     void saveAttributes(Map<String, String> attributes) {
+        heldSources.saveAttributes(attributes);
+        sharedTime.saveAttribute(attributes);
         for (int index = 0; index < stages.size(); index++) {
             int stageIndex = index;
             StageOffsets.saveAttribute(

@@ -9,7 +9,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
  * The call that wrote a record to a repartition stage, as a header that user code never sees.
  *
  * @param depth 1 more than the {@linkplain StreamClocks depth} of that call
- * @param sourceId equal for the records whose order must be kept: those of one task and one independent input
+ * @param sourceId identifies the task in its high 32 bits, and the input in the low ones
  */
 record StageOrigin(int depth, long sourceId) {
     static final String HEADER_KEY = "attest.source";

@@ -59,6 +59,6 @@ public final class StageOffsets {
 
     public static String formatMetadataSuffix(InputProgress progress, String topic) {
         String value = progress.attributes().get(ATTRIBUTE_PREFIX + topic);
-        return value == null ? "" : METADATA_SEPARATOR + value;
+        return HandlerTimes.formatMetadataSuffix(progress) + (value == null ? "" : METADATA_SEPARATOR + value);
     }
 }

@@ -10,14 +10,13 @@ import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.TestDriver;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 
-/** The known issues of buffered repartition stages. */
+/** Ordered repartition stages with several sources, a held source, or tasks that get no records. */
 class StageOrderLimitsTest {
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
     private static final Topic<String, String> SECOND_INPUT = Topic.of("second", Serdes.String(), Serdes.String());
@@ -25,7 +24,6 @@ class StageOrderLimitsTest {
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
 
     @Test
-    @KnownBug("order of emission")
     void recordsOfTwoInputsWithDecreasingTimestampsKeepTheirOrder() {
         TestDriver driver = new TestDriver(createForwarding()
                 .addInput(SECOND_INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
@@ -40,7 +38,6 @@ class StageOrderLimitsTest {
     }
 
     @Test
-    @KnownBug("results before the handover")
     void unrelatedHeldInputDoesNotBlockAStage() {
         TestDriver driver = new TestDriver(createForwarding()
                 .addInput(SECOND_INPUT, InputMode.HELD, task -> record -> {})
@@ -52,7 +49,6 @@ class StageOrderLimitsTest {
     }
 
     @Test
-    @KnownBug("sum of the outer window")
     void chainedWindowsCountKeysThatPause() {
         Topic<String, String> secondStage = Topic.managed("second-stage", Serdes.String(), Serdes.String());
         var inner = WindowSpec.tumbling("inner", Serdes.String(), Serdes.Long(), Duration.ofSeconds(2), Duration.ZERO);

@@ -1,0 +1,51 @@
+package dev.attest.execution;
+
+import dev.attest.api.InputMode;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Interleaves a task's independent sources by timestamp. A {@link StageBuffer} keeps the task's order of emission, so a
+ * source that ran ahead would make the records of the others late.
+ */
+final class SourceOrder {
+    private record SourcePair(InputRunner<?, ?> source, InputRunner<?, ?> other) {}
+
+    private final SourceLimits limits;
+    private final Map<SourcePair, CoveringRequest<Long>> endOffsets = new HashMap<>();
+
+    SourceOrder(SourceLimits limits) {
+        this.limits = limits;
+    }
+
+    /** Returns whether no record of {@code otherGroup} must precede the first record of {@code source}. */
+    boolean admitFirstRecord(InputRunner<?, ?> source, MergeGroup otherGroup) {
+        if (otherGroup.isReplayActive()) {
+            return true;
+        }
+        for (InputRunner<?, ?> other : otherGroup.listInputs()) {
+            if (!limits.isReached(other) && mustWait(source, other, otherGroup)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean mustWait(InputRunner<?, ?> source, InputRunner<?, ?> other, MergeGroup otherGroup) {
+        InputQueue queue = other.getQueue();
+        if (queue.fill()) {
+            // The earlier record can itself be waiting for a priority input.
+            return other.getChecks().getMergeTimeMs() < source.getChecks().getMergeTimeMs()
+                    && (source.getMode() != InputMode.PRIORITY || otherGroup.selectInput() != null);
+        }
+        if (!queue.hasReached(0)) {
+            // The handover is pending, and a record of source can complete it.
+            return !queue.isCaughtUp();
+        }
+        CoveringRequest<Long> endOffset = endOffsets.computeIfAbsent(
+                new SourcePair(source, other),
+                absent -> new CoveringRequest<>(
+                        source.getQueue(), "the end of topic " + other.getTopic(), () -> queue.requestEndOffset(null)));
+        return !queue.hasReached(endOffset.requireAnswer());
+    }
+}
