@@ -1,20 +1,31 @@
 package dev.attest.faults.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioner;
+import dev.attest.api.Processor;
 import dev.attest.api.Processors;
+import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.testkit.TestDriver;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Ordered repartition stages with several sources, a held source, or tasks that get no records. */
 class StageOrderLimitsTest {
@@ -25,16 +36,100 @@ class StageOrderLimitsTest {
 
     @Test
     void recordsOfTwoInputsWithDecreasingTimestampsKeepTheirOrder() {
-        TestDriver driver = new TestDriver(createForwarding()
-                .addInput(SECOND_INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+        var counts = KeyValueSpec.of("counts", Serdes.String(), Serdes.Long());
+        Function<TaskContext, Processor<String, String>> emitCount = task -> record -> {
+            long count = Objects.requireNonNullElse(task.getKeyValueStore(counts).get("key"), 0L) + 1;
+            task.getKeyValueStore(counts).put("key", count);
+            task.getOutput(STAGE).emit("key", Long.toString(count), 30 - 10 * count, List.of());
+        };
+        TestDriver driver = new TestDriver(createBuilder()
+                .addStore(counts)
+                .addInput(INPUT, InputMode.UNTIMED, emitCount)
+                .addInput(SECOND_INPUT, InputMode.UNTIMED, emitCount)
                 .build());
-        driver.send(INPUT, "key", "1", 20);
-        driver.send(SECOND_INPUT, "key", "2", 10);
+        driver.send(INPUT, "key", "", 20);
+        driver.send(SECOND_INPUT, "key", "", 10);
 
         assertThat(driver.readOutput(OUTPUT))
                 .map(InputRecord::getValue)
                 .as("order of emission")
                 .containsExactly("1", "2");
+    }
+
+    @Test
+    void recordsOfAnInputAndAHandlerKeepTheirOrder() {
+        var timers = TimerSpec.of("timers", Serdes.String());
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(INPUT, InputMode.UNMERGED, task -> record -> {
+                    task.getOutput(STAGE).emit("key", "input");
+                    task.getTimers(timers).schedule("key", 20);
+                })
+                .addTimers(timers, task -> (key, timeMs) -> task.getOutput(STAGE).emit(key, "handler", 10, List.of()))
+                .build());
+        driver.send(INPUT, "key", "", 20);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("input", "handler");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNTIMED", "UNMERGED"})
+    void backlogsOfIndependentInputsReachAStageInTimestampOrder(InputMode mode) {
+        TestDriver driver = new TestDriver(createForwarding()
+                .addInput(SECOND_INPUT, mode, Processors.forward(STAGE))
+                .build());
+        IntStream.range(0, 2_000).forEach(timeMs -> driver.send(timeMs % 2 == 0 ? INPUT : SECOND_INPUT, "key", "", timeMs));
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getTimestampMs).hasSize(2_000).isSorted();
+    }
+
+    @Test
+    void priorityInputDoesNotWaitForAnEarlierRecordThatItBlocks() {
+        TestDriver driver = new TestDriver(createForwarding()
+                .addInput(SECOND_INPUT, InputMode.PRIORITY, Processors.forward(STAGE))
+                .build());
+        driver.send(SECOND_INPUT, "key", "priority", 20);
+        driver.send(INPUT, "key", "other", 10);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("priority", "other");
+    }
+
+    @Test
+    void stageWaitsForAllTasksOnceOneHasBegunTheHandover() {
+        TestDriver driver = new TestDriver(
+                createBuilder()
+                        .addInput(INPUT, InputMode.HELD, Processors.forward(STAGE))
+                        .addInput(SECOND_INPUT, InputMode.UNTIMED, task -> record -> task.getHandover(INPUT).takeOver(0, 0))
+                        .build(),
+                3);
+        // The receiver of the stage's records takes over last.
+        int receiver = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), 3);
+        for (int index = 1; index <= 3; index++) {
+            driver.sendToPartition(INPUT, (receiver + index) % 3, "key", "", 10 - index);
+        }
+        driver.sendToPartition(SECOND_INPUT, (receiver + 1) % 3, "key", "", 0);
+        assertThatThrownBy(driver::processInput).hasMessageContaining("still busy");
+        driver.sendToPartition(SECOND_INPUT, (receiver + 2) % 3, "key", "", 0);
+        driver.sendToPartition(SECOND_INPUT, receiver, "key", "", 0);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getTimestampMs).containsExactly(7L, 8L, 9L);
+    }
+
+    @Test
+    void timerOfAnIdleSourceTaskPrecedesLaterRecordsOfTheStage() {
+        var timers = TimerSpec.of("timers", Serdes.String());
+        TestDriver driver = new TestDriver(
+                createBuilder()
+                        .addInput(INPUT, InputMode.MERGED, task -> record -> task.getTimers(timers).schedule("key", Long.parseLong(record.requireValue())))
+                        .addTimers(timers, task -> (key, timeMs) -> task.getOutput(STAGE).emit(key, ""))
+                        .build(),
+                2);
+        int receiver = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), 2);
+        driver.sendToPartition(INPUT, 1 - receiver, "key", "1000", 0);
+        driver.processInput();
+        driver.crashAndRebuild();
+        driver.sendToPartition(INPUT, receiver, "key", "60000", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getTimestampMs).containsExactly(1_000L, 60_000L);
     }
 
     @Test
@@ -90,12 +185,15 @@ class StageOrderLimitsTest {
                 .containsExactly("10");
     }
 
-    /** The timers make the job depend on time. */
     private static ApplicationBuilder createForwarding() {
+        return createBuilder().addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE));
+    }
+
+    /** The timers make the job depend on time. */
+    private static ApplicationBuilder createBuilder() {
         return Application.builder()
                 .addOutput(OUTPUT)
                 .addTimers(TimerSpec.of("unused", Serdes.String()), task -> (key, timeMs) -> {})
-                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
                 .addRepartition(STAGE, Processors.forward(OUTPUT));
     }
 }
