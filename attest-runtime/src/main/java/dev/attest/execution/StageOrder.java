@@ -150,7 +150,8 @@ final class StageOrder {
             long handlerTimeMs = runsHandlers && lower < sharedTime.getDepthCount() ? timeMs : InputBarrier.NO_HANDLERS;
             rounds.add(new InputBarrier.Round(
                     listTopics(Stream.concat(streamSources(lower), lower == 0 ? Stream.empty() : stages.stream())),
-                    lower, handlerTimeMs));
+                    lower,
+                    handlerTimeMs));
             if (runsHandlers) {
                 rounds.add(new InputBarrier.Round(listTopics(stages.stream()), lower, handlerTimeMs));
             }

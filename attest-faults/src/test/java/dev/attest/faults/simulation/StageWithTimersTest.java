@@ -78,18 +78,28 @@ class StageWithTimersTest {
     @Test
     void stageCancelsATimerOfAnotherStageOfItsDepth() {
         Topic<String, String> local = Topic.managed("local", Serdes.String(), Serdes.String());
-        TestDriver driver = new TestDriver(Application.builder()
-                .addOutput(OUTPUT)
-                .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
-                    task.getOutput(local).emit("key", "");
-                    if (record.requireValue().equals("cancel")) {
-                        task.getOutput(STAGE).emit("key", "");
-                    }
-                })
-                .addRepartition(local, task -> record -> task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000))
-                .addRepartition(STAGE, task -> record -> task.getTimers(TIMERS).cancel("key", record.getTimestampMs() + 30_000))
-                .addTimers(TIMERS, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"))
-                .build(), 2);
+        TestDriver driver = new TestDriver(
+                Application.builder()
+                        .addOutput(OUTPUT)
+                        .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
+                            task.getOutput(local).emit("key", "");
+                            if (record.requireValue().equals("cancel")) {
+                                task.getOutput(STAGE).emit("key", "");
+                            }
+                        })
+                        .addRepartition(
+                                local,
+                                task -> record ->
+                                        task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000))
+                        .addRepartition(
+                                STAGE,
+                                task -> record ->
+                                        task.getTimers(TIMERS).cancel("key", record.getTimestampMs() + 30_000))
+                        .addTimers(
+                                TIMERS,
+                                task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"))
+                        .build(),
+                2);
 
         driver.send(INPUT, "key", "cancel", 0);
         driver.send(INPUT, "key", "keep", 1);
