@@ -90,7 +90,9 @@ final class ProgressWatch {
                     blocker.isMovable());
         }
         // A worker that cannot read the control topic can be the owner in a placement that it has not read.
+        // An unreachable topic is no control fault, but it keeps the copy from releasing its claim.
         boolean canBeOwner = isOwner
+                || report.phase() == PhaseName.SUSPENDED
                 || (report.phase() == PhaseName.HALTED && context.monitor().hasControlFault());
         if (blocker == null || !canBeOwner) {
             pendingSinceMs = Long.MAX_VALUE;

@@ -3,11 +3,13 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Route;
 import java.util.List;
 import java.util.Objects;
@@ -128,6 +130,29 @@ class StallReportTest extends LoadedFleetTestBase {
         runFor(NoStallIsSilent.TIMEOUT_MS);
 
         assertThat(listCauses(0)).containsExactly(Stall.Cause.HALTED, Stall.Cause.HALTED);
+    }
+
+    @Test
+    void unconfirmedReleaseIsReportedByAWorkerThatCannotReadLaterPlacements() {
+        startWorkers(2, 1);
+        WorkerProcess survivor = fleet.listProcesses().get(1);
+        TopicPartition control = environment.getTopics().getControl();
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        // The first release starts when a task moves to the restarted worker.
+        recorder.addInvariant(event -> {
+            if (event instanceof Event.Transitioned transition && transition.to() == PhaseName.SUSPENDED) {
+                survivor.getConnection().setRoutesDown(route -> route.target().equals(control));
+            }
+        });
+        assertThat(scheduler.runUntil(() -> countCopies(PhaseName.SUSPENDED) > 0, 120_000))
+                .isTrue();
+
+        runFor(4_000);
+
+        assertThat(survivor.getStatus().report().copies())
+                .filteredOn(copy -> copy.phase() == PhaseName.SUSPENDED)
+                .isNotEmpty()
+                .allMatch(copy -> copy.stall() != null && copy.stall().cause() == Stall.Cause.SUSPENDED);
     }
 
     @Test
