@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableFreshness {
     public static final String ATTRIBUTE_PREFIX = "table:";
 
+    /** Ends the reason of a halt at a gap of a materialized table. */
+    public static final String RELOAD_ADVICE = "Run 'attest recover move-input' to load the table again";
+
     private static final String RETENTION_SUFFIX = "#retention";
     private static final long UNKNOWN = -1;
     private static final long MIN_RENEWAL_INTERVAL_MS = 1_000;
@@ -93,7 +96,7 @@ public final class TableFreshness {
                 ? new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + offset
                         + ". The task is more than delete.retention.ms behind, so its table can have deleted rows. "
                         + (isMaterialized
-                                ? "Run 'attest recover move-input' to load the table again"
+                                ? RELOAD_ADVICE
                                 : InputGaps.CUSTOM_TABLE_ADVICE))
                 : cause;
     }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Repairs a materialized table whose gaps an operator has accepted: deletes each row that is the latest record of its key in
- * none of the table's inputs. It reads them once per {@link #MAX_KEY_BYTES} of keys, and processes no record again. Meanwhile
+ * none of the table's inputs, below their positions. Later records are processed afterwards, in their order.
+ * It reads them once per {@link #MAX_KEY_BYTES} of keys, and processes no record again. Meanwhile
  * the task does nothing else. An interrupted reload starts again.
  */
 final class TableReload implements AutoCloseable {
@@ -121,6 +122,7 @@ final class TableReload implements AutoCloseable {
     }
 
     private boolean readInput(InputRunner<?, ?> input) {
+        long endOffset = input.getQueue().getPosition().offset();
         if (cursor == null) {
             cursor = context.reader()
                     .openCursor(
@@ -133,12 +135,12 @@ final class TableReload implements AutoCloseable {
             for (int endIndex = Math.min(records.size(), recordIndex + STEP_SIZE);
                     recordIndex < endIndex;
                     recordIndex++) {
-                byte[] key = findStoredKey(input.getBinding());
+                byte[] key = records.getOffset(recordIndex) < endOffset ? findStoredKey(input.getBinding()) : null;
                 if (key != null) {
                     keys.replace(key, records.getValueLength(recordIndex) != FetchedRecords.NULL_LENGTH);
                 }
             }
-        } else if (cursor.getEndOffset() >= 0 && nextOffset >= cursor.getEndOffset()) {
+        } else if (cursor.getEndOffset() >= 0 && nextOffset >= Math.min(endOffset, cursor.getEndOffset())) {
             keys.values().removeIf(Boolean::booleanValue);
             inputIndex++;
             close();

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.execution.TableFreshness;
 import dev.attest.log.InputGaps;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.store.CommitHeader;
@@ -71,6 +72,21 @@ public final class MoveInput {
         }
     }
 
+    /** Compaction has removed versions of the rows of {@code table} that another input's unprocessed records can need. */
+    private static void checkNoBacklog(DamagedLog log, InputProgress progress, TopicPartition table) {
+        var definition = Objects.requireNonNull(log.getControl().getAgreement(), "the control topic has no definition").getDefinition();
+        definition.topics().keySet().stream().filter(definition::isInput).forEach(topic -> {
+            TopicPartition input = new TopicPartition(topic, table.partition());
+            InputPosition position = progress.positions().get(topic);
+            long offset = position == null ? 0 : Math.max(0, position.offset());
+            if (!input.equals(table)
+                    && InputProbe.getOffsets(log, input).end() > offset) {
+                throw new IllegalStateException("the unprocessed records of " + input + " can need rows of " + table
+                        + " that compaction has removed. Pass --skip-results to process them without those rows");
+            }
+        });
+    }
+
     /** If a gap has halted the task, permits those up to the input's end, so that the records between them get results. */
     private static void acceptGaps(
             DamagedLog log, int partition, PositionPlan plan, Map<String, Long> requested, ResultPolicy policy) {
@@ -90,6 +106,9 @@ public final class MoveInput {
                 if (halt.reason().contains(InputGaps.CUSTOM_TABLE_ADVICE) && !policy.maySkip()) {
                     throw new IllegalStateException(
                             "the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
+                }
+                if (halt.reason().contains(TableFreshness.RELOAD_ADVICE) && !policy.maySkip()) {
+                    checkNoBacklog(log, plan.getProgress(), input);
                 }
                 plan.acceptGaps(topic, InputProbe.getOffsets(log, input).end());
             }

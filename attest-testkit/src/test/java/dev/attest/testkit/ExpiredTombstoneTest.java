@@ -56,7 +56,7 @@ class ExpiredTombstoneTest {
         deployment.deploy(JOIN, 0);
         assertHalt();
 
-        acceptGaps(ResultPolicy.EXACT);
+        acceptGapsWithBacklog();
         deployment.settle();
         deployment.deploy(JOIN, 0);
         assertThat(joinRecord()).containsExactly("[kept=1, key-0=3, new=2, old=0]", "[kept=1, key-0=3, new=2, old=0]");
@@ -86,7 +86,7 @@ class ExpiredTombstoneTest {
 
         var unused = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
         deployment.settle();
-        acceptGaps(ResultPolicy.EXACT);
+        acceptGapsWithBacklog();
         assertThat(joinRecord()).hasSize(2).containsOnly("[kept=1, key-0=ahead, new=2]");
     }
 
@@ -237,6 +237,69 @@ class ExpiredTombstoneTest {
         deployment.cluster.setTombstoneRetentionMs(0);
         deployment.deploy(JOIN, 0);
         assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
+    }
+
+    @Test
+    void reloadAppliesNoTombstoneAheadOfThePosition() {
+        deployment.deploy(JOIN, 0);
+        deployment.killWorker(0);
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.cluster.append(
+                new ProducerRecord<byte[], byte[]>("rows", 0, 2L, "kept".getBytes(StandardCharsets.UTF_8), null));
+
+        assertThat(joinBacklogAfterReload()).containsExactly("[kept=1, new=2]", "[new=2]");
+    }
+
+    @Test
+    void reloadDeletesARowThatIsInsertedAgainAheadOfThePosition() {
+        deployment.deploy(JOIN, 0);
+        deployment.killWorker(0);
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.cluster.append(
+                new ProducerRecord<>("rows", 0, 2L, "deleted".getBytes(StandardCharsets.UTF_8), new byte[] {'2'}));
+
+        assertThat(joinBacklogAfterReload()).containsExactly("[kept=1, new=2]", "[deleted=2, kept=1, new=2]");
+    }
+
+    @Test
+    void reloadDeletesARowWhoseNextValueIsDeadLettered() {
+        var values = Serdes.serdeFrom(
+                Serdes.String().serializer(),
+                (topic, bytes) -> Integer.toString(Integer.parseInt(new String(bytes, StandardCharsets.UTF_8))));
+        Application application = Application.builder()
+                .addStore(TABLE)
+                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                .setDeadLetterTopic("more-rows")
+                .addInput(Topic.of("rows", Serdes.String(), values), Processors.materialize(TABLE))
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getOutput(OUTPUT)
+                                .emit("", String.valueOf(task.getKeyValueStore(TABLE).get("deleted"))))
+                .build();
+        deployment.deploy(application, 0);
+        deployment.killWorker(0);
+        deleteAndCompact(2 * RETENTION_MS);
+        writeRow("deleted", "malformed");
+        deployment.deploy(application, 0);
+
+        acceptGaps(ResultPolicy.EXACT);
+        deployment.scheduler.runFor(30_000);
+
+        assertThat(joinRecord()).containsExactly("null");
+        assertThat(deployment.readValues("more-rows", 0)).as("dead letters").hasSize(1);
+    }
+
+    private List<String> joinBacklogAfterReload() {
+        deployment.deploy(JOIN, 0);
+        assertHalt();
+        acceptGaps(new ResultPolicy(false, true, false));
+        deployment.scheduler.runFor(30_000);
+        return joinRecord();
+    }
+
+    private void acceptGapsWithBacklog() {
+        assertThatThrownBy(() -> acceptGaps(ResultPolicy.EXACT)).hasMessageContainingAll("input-0", "--skip-results");
+        acceptGaps(new ResultPolicy(false, true, false));
     }
 
     private static Application buildJoin(ApplicationBuilder builder) {
