@@ -2,6 +2,7 @@ package dev.attest.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatCode;
+
 import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Processors;
@@ -31,7 +32,8 @@ class FirstTableLoadTest {
         var program = new ApplicationProgram(
                 Application.builder()
                         .addStore(table)
-                        .addInput(Topic.of(ROWS.topic(), Serdes.String(), Serdes.String()), Processors.materialize(table))
+                        .addInput(
+                                Topic.of(ROWS.topic(), Serdes.String(), Serdes.String()), Processors.materialize(table))
                         .build(),
                 TestDriver.APPLICATION_ID);
         cluster.createTopics(program.getTopics(), 1, 1 << 20);

@@ -95,9 +95,7 @@ public final class TableFreshness {
         return String.valueOf(cause.getMessage()).contains(InputGaps.describeGap(partition))
                 ? new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + offset
                         + ". The task is more than delete.retention.ms behind, so its table can have deleted rows. "
-                        + (isMaterialized
-                                ? RELOAD_ADVICE
-                                : InputGaps.CUSTOM_TABLE_ADVICE))
+                        + (isMaterialized ? RELOAD_ADVICE : InputGaps.CUSTOM_TABLE_ADVICE))
                 : cause;
     }
 

@@ -74,13 +74,13 @@ public final class MoveInput {
 
     /** Compaction has removed versions of the rows of {@code table} that another input's unprocessed records can need. */
     private static void checkNoBacklog(DamagedLog log, InputProgress progress, TopicPartition table) {
-        var definition = Objects.requireNonNull(log.getControl().getAgreement(), "the control topic has no definition").getDefinition();
+        var definition = Objects.requireNonNull(log.getControl().getAgreement(), "the control topic has no definition")
+                .getDefinition();
         definition.topics().keySet().stream().filter(definition::isInput).forEach(topic -> {
             TopicPartition input = new TopicPartition(topic, table.partition());
             InputPosition position = progress.positions().get(topic);
             long offset = position == null ? 0 : Math.max(0, position.offset());
-            if (!input.equals(table)
-                    && InputProbe.getOffsets(log, input).end() > offset) {
+            if (!input.equals(table) && InputProbe.getOffsets(log, input).end() > offset) {
                 throw new IllegalStateException("the unprocessed records of " + input + " can need rows of " + table
                         + " that compaction has removed. Pass --skip-results to process them without those rows");
             }

@@ -274,7 +274,10 @@ class ExpiredTombstoneTest {
                 .addInput(
                         INPUT,
                         task -> record -> task.getOutput(OUTPUT)
-                                .emit("", String.valueOf(task.getKeyValueStore(TABLE).get("deleted"))))
+                                .emit(
+                                        "",
+                                        String.valueOf(
+                                                task.getKeyValueStore(TABLE).get("deleted"))))
                 .build();
         deployment.deploy(application, 0);
         deployment.killWorker(0);

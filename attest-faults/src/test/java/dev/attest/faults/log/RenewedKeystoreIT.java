@@ -72,12 +72,17 @@ class RenewedKeystoreIT {
         try (LocalCluster cluster = broker.cluster();
                 KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
             char[] password = SecuredBroker.PASSWORD.toCharArray();
-            KeyStore trusted = KeyStore.getInstance(directory.resolve("broker.p12").toFile(), password);
+            KeyStore trusted =
+                    KeyStore.getInstance(directory.resolve("broker.p12").toFile(), password);
             Key key = trusted.getKey("mykey", password);
-            Key mismatchedKey = KeyPairGenerator.getInstance(key.getAlgorithm()).generateKeyPair().getPrivate();
-            String certificate = encodePem("CERTIFICATE", trusted.getCertificate("mykey").getEncoded());
+            Key mismatchedKey = KeyPairGenerator.getInstance(key.getAlgorithm())
+                    .generateKeyPair()
+                    .getPrivate();
+            String certificate =
+                    encodePem("CERTIFICATE", trusted.getCertificate("mykey").getEncoded());
             Path file = Files.writeString(
-                    directory.resolve("worker.pem"), encodePem("PRIVATE KEY", mismatchedKey.getEncoded()) + certificate);
+                    directory.resolve("worker.pem"),
+                    encodePem("PRIVATE KEY", mismatchedKey.getEncoded()) + certificate);
             fixture.settings.putAll(broker.clientSettings());
             fixture.settings.putAll(Map.of("ssl.keystore.type", "PEM", "ssl.keystore.location", file));
             try (Log log = KafkaLog.connect(AttestConfig.of(fixture.settings), fixture.topics.applicationId())) {
@@ -105,7 +110,8 @@ class RenewedKeystoreIT {
     }
 
     private static String encodePem(String label, byte[] content) {
-        return "-----BEGIN " + label + "-----\n" + Base64.getMimeEncoder().encodeToString(content) + "\n-----END " + label + "-----\n";
+        return "-----BEGIN " + label + "-----\n" + Base64.getMimeEncoder().encodeToString(content) + "\n-----END "
+                + label + "-----\n";
     }
 
     private void writeKeystore(KeyStore store, String password) throws Exception {
