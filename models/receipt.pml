@@ -8,7 +8,7 @@
  *
  * Assumptions:
  * - The group keeps the latest receipt (GROUP_LOSES_RECEIPT), and none arrives after its session's fence (DELAYED_RECEIPT).
- * - No owner writes between a loss and the next acquisition (WRITE_AFTER_LOSS).
+ * - While an owner runs, no other writer's records take the offsets of a lost tail (REFILL_AFTER_LOSS).
  */
 #define MAX_TRANSACTIONS 5
 #define MAX_LOSSES 2
@@ -42,7 +42,7 @@ inline lose_tail() {
 #endif
 
 active proctype run_owners() {
-  byte offset, input;
+  byte offset, input, known_offset;
   bool is_repair, writes_commit, writes_result;
 acquire:
   atomic {
@@ -62,7 +62,7 @@ acquire:
     is_repair = is_committed[offset] != has_result[offset];
     writes_commit = !is_repair || !is_committed[offset];
     writes_result = !is_repair || !has_result[offset];
-    input = log_input[offset] + !is_repair; offset = 0
+    input = log_input[offset] + !is_repair; offset = 0; known_offset = last_offset
   }
   if
   :: !writes_result  /* Such a repair precedes the check, and leaves the receipt as it is. */
@@ -79,8 +79,9 @@ acquire:
   fi;
 write:
   transaction_count < MAX_TRANSACTIONS;
-#ifdef WRITE_AFTER_LOSS
   atomic { if :: lose_tail() :: skip fi }
+#ifdef REFILL_AFTER_LOSS
+  last_offset = known_offset;
 #endif
 #ifdef RECEIPT_BEFORE_APPEND
   receipt_transaction = transaction_count + 1; receipt_offset = last_offset + 1;
@@ -90,6 +91,10 @@ write:
     transaction_count++; last_offset++;
     log_transaction[last_offset] = transaction_count; log_input[last_offset] = input
   }
+#ifndef NO_OFFSET_CHECK
+  if :: writes_result && last_offset <= known_offset -> goto acquire :: else fi;
+#endif
+  known_offset = last_offset;
   if
   :: goto acquire
 #ifdef DELAYED_RECEIPT
