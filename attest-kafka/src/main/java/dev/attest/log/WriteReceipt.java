@@ -22,16 +22,31 @@ public record WriteReceipt(Origin origin, TransactionId transaction, long offset
     /** Kafka's value for a missing offset, for which tools report no lag. */
     private static final long NO_OFFSET = -1;
 
-    /** The changelog's topic ID, and the generation of the task's baseline. */
-    public record Origin(UUID changelogId, long generation) {}
+    /**
+     * The changelog that a transaction continues.
+     *
+     * @param generation that of the task's baseline
+     * @param minOffset the offset after the writer's barrier and commits. It is not stored, so a decoded receipt has 0
+     */
+    public record Origin(UUID changelogId, long generation, long minOffset) {}
 
-    /** Returns the group offsets that {@code tasks} need, given the transaction's last offset in each changelog partition. */
+    /**
+     * Returns the group offsets that {@code tasks} need, given the transaction's offsets in each changelog partition.
+     *
+     * @throws LogException if a first offset is below {@link Origin#minOffset}, because the stored receipt can be the only
+     *     evidence of that loss
+     */
     public static Map<TopicPartition, PublishedOffset> createOffsets(
-            List<TaskOutputs> tasks, TransactionId transaction, ToLongFunction<TopicPartition> lastOffsets) {
+            List<TaskOutputs> tasks, TransactionId transaction, ToLongFunction<TopicPartition> firstOffsets, ToLongFunction<TopicPartition> lastOffsets) {
         Map<TopicPartition, PublishedOffset> offsets = new LinkedHashMap<>();
         for (TaskOutputs task : tasks) {
             Origin origin = task.receiptOrigin();
             if (origin != null) {
+                long firstOffset = firstOffsets.applyAsLong(task.changelog());
+                if (firstOffset < origin.minOffset()) {
+                    throw new LogException(task.changelog() + " has lost acknowledged records: it appended at offset "
+                            + firstOffset + "; expected at least " + origin.minOffset(), null);
+                }
                 offsets.put(
                         task.changelog(),
                         new WriteReceipt(origin, transaction, lastOffsets.applyAsLong(task.changelog()))
@@ -53,7 +68,7 @@ public record WriteReceipt(Origin origin, TransactionId transaction, long offset
         Matcher fields = METADATA_PATTERN.matcher(published.metadata());
         return fields.matches()
                 ? Optional.of(new WriteReceipt(
-                        new Origin(UUID.fromString(fields.group(1)), Long.parseLong(fields.group(2))),
+                        new Origin(UUID.fromString(fields.group(1)), Long.parseLong(fields.group(2)), 0),
                         new TransactionId(Long.parseLong(fields.group(3)), Integer.parseInt(fields.group(4))),
                         Long.parseLong(fields.group(5))))
                 : Optional.empty();

@@ -49,6 +49,7 @@ public final class EvidenceVerification {
     private @Nullable LostCommitCheck check;
     private @Nullable String finding;
     private @Nullable Request<Long> endAfterFinding;
+    private long barrierOffset;
     private boolean hasEnded;
     private boolean hasSearchedOutputs;
     private String awaited = "";
@@ -150,6 +151,7 @@ public final class EvidenceVerification {
 
     private void pollOutputEnds(PassedBarrier barrier) {
         if (check == null && outputEndRequests.values().stream().allMatch(Request::poll)) {
+            barrierOffset = barrier.getOffset();
             check = startCheck(barrier);
         }
     }
@@ -168,7 +170,7 @@ public final class EvidenceVerification {
     /** Requires that {@link #pollReceipt} has returned true. */
     WriteReceipt.Origin getReceiptOrigin() {
         return new WriteReceipt.Origin(
-                changelogId, Objects.requireNonNull(check).getBaseline().generation());
+                changelogId, Objects.requireNonNull(check).getBaseline().generation(), barrierOffset + 1);
     }
 
     /** A result can be that of another task, whose {@link ControlRecord.SharedOutput} is below this end. */
@@ -270,6 +272,7 @@ public final class EvidenceVerification {
                 changelog.partition(),
                 changelogId,
                 Objects.requireNonNull(check).getBaseline().generation(),
+                barrierOffset,
                 outputEnds,
                 ownership.control());
     }

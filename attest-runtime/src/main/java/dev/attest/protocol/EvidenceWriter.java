@@ -31,17 +31,20 @@ public final class EvidenceWriter {
     private final ControlView control;
     private final Map<TopicPartition, UUID> outputIds = new HashMap<>();
     private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
+    private long changelogEndOffset;
 
     EvidenceWriter(
             TopicPartition changelog,
             UUID changelogId,
             long generation,
+            long barrierOffset,
             List<LostCommitCheck.OutputEnd> outputEnds,
             ControlView control) {
         this.control = control;
         this.changelog = changelog;
         this.changelogId = changelogId;
         this.generation = generation;
+        changelogEndOffset = barrierOffset + 1;
         for (LostCommitCheck.OutputEnd end : outputEnds) {
             outputIds.put(new TopicPartition(end.topic(), changelog.partition()), end.topicId());
             outputOffsets = outputOffsets.withOffset(end.topicId(), end.offset());
@@ -58,14 +61,15 @@ public final class EvidenceWriter {
         for (TopicPartition output : outputs) {
             UUID topicId = outputIds.get(output);
             if (topicId == null || control.isOutputShared(topicId)) {
-                return new WriteReceipt.Origin(changelogId, generation);
+                return new WriteReceipt.Origin(changelogId, generation, changelogEndOffset);
             }
         }
         return null;
     }
 
-    /** Notes the results of the task's transaction, which {@code writer} has just committed. */
+    /** Notes the end offsets of the task's transaction, which {@code writer} has just committed. */
     public void updateOutputOffsets(TransactionWriter writer) {
+        changelogEndOffset = Math.max(changelogEndOffset, writer.getLastEndOffset(changelog));
         outputIds.forEach((partition, topicId) -> {
             long endOffset = writer.getLastEndOffset(partition);
             if (endOffset >= 0) {

@@ -106,7 +106,7 @@ final class OperatorSession implements AutoCloseable {
             tear.requireExactRepair();
         }
         if (tear.needsReceipt()) {
-            tear = addReceiptOrigin(tear, acceptsLoss);
+            tear = addReceiptOrigin(tear, passed, acceptsLoss);
         }
         try {
             log.waitForResult("the repair of a transaction in " + changelog, session.commitRepair(tear));
@@ -126,13 +126,14 @@ final class OperatorSession implements AutoCloseable {
     }
 
     /** A receipt whose record is lost is not replaced, because it is the evidence of that loss. */
-    private Tear addReceiptOrigin(Tear tear, boolean acceptsLoss) {
+    private Tear addReceiptOrigin(Tear tear, PassedBarrier passed, boolean acceptsLoss) {
         int partition = changelog.partition();
         if (!LostCommits.hasLostReceipt(log, partition)) {
             ControlRecord.Baseline baseline = log.getControl().getBaseline(partition);
             return tear.withReceiptOrigin(new WriteReceipt.Origin(
                     log.getSource().getIdentity(partition).changelogTopicId(),
-                    baseline == null ? 0 : baseline.generation()));
+                    baseline == null ? 0 : baseline.generation(),
+                    passed.getOffset() + 1));
         }
         if (!acceptsLoss) {
             throw new IllegalStateException("task " + partition + ": " + tear.description() + ", and " + changelog

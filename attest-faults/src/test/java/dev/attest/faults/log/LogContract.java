@@ -126,7 +126,7 @@ abstract class LogContract {
         publishedOffsetsAreReadBackWithTheirMetadata();
         TopicPartition changelog = fixture.getChangelog(0);
         TopicPartition output = fixture.getOutput(1);
-        var origin = new WriteReceipt.Origin(UUID.randomUUID(), 3);
+        var origin = new WriteReceipt.Origin(UUID.randomUUID(), 3, 0);
 
         fixture.waitFor(openWriter(UUID.randomUUID())
                 .commit(

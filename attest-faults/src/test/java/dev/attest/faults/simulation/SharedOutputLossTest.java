@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -205,10 +206,21 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         assertThat(countRepeatedResults(topic -> true)).as("repeated results").isZero();
     }
 
-    /** The owner writes again before it notices the loss, and that transaction aborts. */
+    @Test
+    void ownerKeepsTheReceiptOfALostCommit() {
+        assertWriteAfterLossRepeatsNoResult(/* isTailRefilled= */ false);
+
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
+    }
+
     @Test
     @KnownBug("results after the replacement of the receipt")
-    void noResultRepeatsAfterTheOwnerReplacesTheReceiptOfALostCommit() {
+    void noResultRepeatsAfterAnotherWriterRefillsTheLostOffsets() {
+        assertWriteAfterLossRepeatsNoResult(/* isTailRefilled= */ true);
+    }
+
+    /** The owner writes again before it notices the loss. That transaction aborts, at its commit request or at a fence. */
+    private void assertWriteAfterLossRepeatsNoResult(boolean isTailRefilled) {
         startWorkers(1, 0, 1, 5_000);
         producer.stop();
         runFor(10_000);
@@ -219,7 +231,13 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         runFor(3_000);
         int resultCount = countResults();
 
+        long lostEnd = changelog.getOffsets().end();
         changelog.loseTail(earlierEnd);
+        while (isTailRefilled && changelog.getOffsets().end() < lostEnd) {
+            var foreign = environment.cluster().beginTransaction();
+            foreign.append(new ProducerRecord<>(changelog.getName().topic(), 0, null, new byte[1]));
+            foreign.abort();
+        }
         AtomicBoolean isAborted = new AtomicBoolean();
         environment
                 .cluster()
@@ -232,7 +250,7 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
                 environment.getPartition(environment.listExternalInputs().get(0), 0);
         long inputEnd = input.getOffsets().end();
         producer.appendToAll();
-        assertThat(scheduler.runUntil(isAborted::get, 20_000)).isTrue();
+        assertThat(scheduler.runUntil(() -> isAborted.get() || fleet.countCopies(0, PhaseName.RUNNING) == 0, 20_000)).isTrue();
         fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
         environment.cluster().getGroupOffsets().keySet().removeIf(partition -> isInput(partition.topic()));
         runFor(20_000);

@@ -254,6 +254,7 @@ final class SimulatedWriter implements TransactionWriter {
             var receipts = WriteReceipt.createOffsets(
                     listIndexedTasks(),
                     Objects.requireNonNull(transactionId),
+                    changelog -> Objects.requireNonNull(firstOffsets.get(changelog)),
                     changelog -> Objects.requireNonNull(lastOffsets.get(changelog)));
             if (receipts.isEmpty()) {
                 endTransaction();

@@ -270,6 +270,7 @@ public final class TransactionalProducer implements AutoCloseable {
         var receipts = WriteReceipt.createOffsets(
                 tasks,
                 new TransactionId(transaction.producerId(), transaction.epoch()),
+                changelog -> Objects.requireNonNull(ranges.get(changelog)).firstOffset(),
                 changelog -> Objects.requireNonNull(ranges.get(changelog)).lastOffset());
         if (receipts.isEmpty()) {
             return;
