@@ -144,6 +144,23 @@ abstract class LogContract {
     }
 
     @Test
+    void commitBelowItsMinOffsetFailsWithoutAWriteReceipt() {
+        publishedOffsetsAreReadBackWithTheirMetadata();
+        TopicPartition changelog = fixture.getChangelog(0);
+        TopicPartition output = fixture.getOutput(1);
+        var origin = new WriteReceipt.Origin(UUID.randomUUID(), 3, 1);
+
+        var commit = openWriter(UUID.randomUUID())
+                .commit(
+                        List.of(createRecord(output, "result")),
+                        List.of(createRecord(changelog, "commit")),
+                        List.of(new TaskOutputs(changelog, Map.of(output, 1), List.of(), origin)));
+
+        assertThatThrownBy(() -> fixture.waitFor(commit)).hasStackTraceContaining("offset 0; expected at least 1");
+        assertThat(fixture.waitFor(log.fetchPublishedOffsets(List.of(changelog)))).isEmpty();
+    }
+
+    @Test
     void batchHeadersIdentifyTransactionsAndTheirProducers() {
         TopicPartition output = fixture.getOutput(0);
         TransactionWriter writer = openWriter(UUID.randomUUID());

@@ -102,6 +102,25 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertTearOfAnOlderReleaseIsRepaired(/* isChangelogAborted= */ false);
     }
 
+    /** A transaction without state changes stands for the older release's next commit, which no repair precedes. */
+    @Test
+    @KnownBug("input offsets of the results of task")
+    void tearAfterWhichAnOlderReleaseCommitsLosesNoResult() {
+        startWorkers(1, 0, taskCount, 10_000);
+        stopWorkerAtConflict(false, partition -> !isChangelog(partition));
+        var records = environment.getPartition(environment.getTopics().getChangelog(), 0).readCommitted(0);
+        var outputIndex = records.get(records.size() - 1);
+        assertThat(outputIndex.key()).isNotNull();
+        SimulatedTransaction next = environment.cluster().beginTransaction();
+        next.append(new ProducerRecord<>(outputIndex.topic(), 0, outputIndex.key(), outputIndex.value()));
+        next.commit();
+
+        restartWorker();
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+        assertOneResultPerInput();
+    }
+
     private void assertTearOfAnOlderReleaseIsRepaired(boolean isChangelogAborted) {
         startWorkers(1, 0, taskCount, 10_000);
         environment.cluster().setOmittingOutputIndexes(true);

@@ -313,7 +313,11 @@ final class SimulatedWriter implements TransactionWriter {
             requests.add(request);
             request.whenComplete((reply, failure) -> {
                 if (failure == null) {
-                    continuation.run();
+                    try {
+                        continuation.run();
+                    } catch (LogException refusal) {
+                        fail(refusal);
+                    }
                 } else {
                     fail(failure);
                 }
