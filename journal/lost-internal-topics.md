@@ -16,3 +16,5 @@
 **Cost.** A first start waits for the group's coordinator. After a reset, a forgotten state directory on the first worker halts all tasks instead of its own.
 
 **Limit.** With the group gone too and an empty disk, Kafka looks as it does after `attest reset`, whose outputs also hold earlier results. A new reset could leave a mark, but those of 0.1.0 and 0.2.0 have left none, so a halt would meet healthy applications. `LostTopicsTest` shows the repetition.
+
+Transactional IDs, producer state and output records do not separate the two histories: a reset of stopped workers only deletes the group and the internal topics, which is the loss itself. An application that ran at feature level 3 could leave a mark outside them, for `reset` to supersede. That was not tried; an older release's `reset` would leave the mark.

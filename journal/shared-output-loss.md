@@ -20,4 +20,4 @@
 
 **Cost.** A commit with records in a shared output, a repartition topic or a dead-letter topic has one more replicated write, and waits while the group's coordinator is down. Such a task's acquisition has two more requests. Neither was measured.
 
-**Open.** If `__consumer_offsets` loses the receipt too, the receipt is replaced in one of those ways (no fix was tried), or the workers cannot write to the group, the results repeat.
+**Open.** If `__consumer_offsets` loses the receipt too, the receipt is [still replaced](replaced-receipt.md), or the workers cannot write to the group, the results repeat.

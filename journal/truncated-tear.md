@@ -11,3 +11,5 @@
 **Cost.** A worker with a repartition stage reads the end of every changelog partition, at most four times per truncation delay. A task with a tear or without a changelog leader defers the truncation for all.
 
 **Open.** An output's retention can still delete the marker. Take a transaction across an election that has aborted in the changelog, and no worker until the output has expired. Whether the output had committed or aborted, Kafka and the disks then hold the same data, and the second history is healthy.
+
+Other evidence was considered, without an experiment. The coordinator holds the abort in both histories. The group's offsets follow only a confirmed commit, and the write receipt precedes the decision. `DescribeProducers` gives no outcome. It does give the last marker's coordinator epoch, but a successor's second marker makes that equal too.

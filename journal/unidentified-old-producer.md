@@ -11,3 +11,5 @@ Found by an independent model tester. The producer committed afterwards, so paym
 **Cost.** One read of that partition. An old system without transactions needs the confirmation.
 
 **Open.** A producer with an unrelated ID and no visible write looks like any other system's, so no selection of IDs can be right. Kafka 4.2 refuses all offsets for a share group, so replacing the old group by one might fence it. That was not tried: it deletes the offsets on which a repeated command and the way back depend.
+
+No change to the group stops a producer that commits its results without sending offsets.

@@ -11,3 +11,5 @@
 **Cost.** A few fetches in an acquisition whose last commit has no index.
 
 **Open.** Nothing attributes the records of a shared partition to tasks, so those are not searched. An older release that acquires the task and commits has already continued after the tear.
+
+`tearAfterWhichAnOlderReleaseCommitsLosesNoResult` shows the second case, with a transaction that stands for that commit.

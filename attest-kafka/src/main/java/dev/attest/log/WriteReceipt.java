@@ -37,15 +37,20 @@ public record WriteReceipt(Origin origin, TransactionId transaction, long offset
      *     evidence of that loss
      */
     public static Map<TopicPartition, PublishedOffset> createOffsets(
-            List<TaskOutputs> tasks, TransactionId transaction, ToLongFunction<TopicPartition> firstOffsets, ToLongFunction<TopicPartition> lastOffsets) {
+            List<TaskOutputs> tasks,
+            TransactionId transaction,
+            ToLongFunction<TopicPartition> firstOffsets,
+            ToLongFunction<TopicPartition> lastOffsets) {
         Map<TopicPartition, PublishedOffset> offsets = new LinkedHashMap<>();
         for (TaskOutputs task : tasks) {
             Origin origin = task.receiptOrigin();
             if (origin != null) {
                 long firstOffset = firstOffsets.applyAsLong(task.changelog());
                 if (firstOffset < origin.minOffset()) {
-                    throw new LogException(task.changelog() + " has lost acknowledged records: it appended at offset "
-                            + firstOffset + "; expected at least " + origin.minOffset(), null);
+                    throw new LogException(
+                            task.changelog() + " has lost acknowledged records: it appended at offset " + firstOffset
+                                    + "; expected at least " + origin.minOffset(),
+                            null);
                 }
                 offsets.put(
                         task.changelog(),

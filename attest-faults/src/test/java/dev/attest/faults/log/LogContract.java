@@ -157,7 +157,8 @@ abstract class LogContract {
                         List.of(new TaskOutputs(changelog, Map.of(output, 1), List.of(), origin)));
 
         assertThatThrownBy(() -> fixture.waitFor(commit)).hasStackTraceContaining("offset 0; expected at least 1");
-        assertThat(fixture.waitFor(log.fetchPublishedOffsets(List.of(changelog)))).isEmpty();
+        assertThat(fixture.waitFor(log.fetchPublishedOffsets(List.of(changelog))))
+                .isEmpty();
     }
 
     @Test

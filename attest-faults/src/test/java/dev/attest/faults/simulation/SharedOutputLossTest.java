@@ -250,7 +250,8 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
                 environment.getPartition(environment.listExternalInputs().get(0), 0);
         long inputEnd = input.getOffsets().end();
         producer.appendToAll();
-        assertThat(scheduler.runUntil(() -> isAborted.get() || fleet.countCopies(0, PhaseName.RUNNING) == 0, 20_000)).isTrue();
+        assertThat(scheduler.runUntil(() -> isAborted.get() || fleet.countCopies(0, PhaseName.RUNNING) == 0, 20_000))
+                .isTrue();
         fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
         environment.cluster().getGroupOffsets().keySet().removeIf(partition -> isInput(partition.topic()));
         runFor(20_000);

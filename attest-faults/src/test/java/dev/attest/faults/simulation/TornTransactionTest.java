@@ -108,7 +108,9 @@ class TornTransactionTest extends LoadedFleetTestBase {
     void tearAfterWhichAnOlderReleaseCommitsLosesNoResult() {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(false, partition -> !isChangelog(partition));
-        var records = environment.getPartition(environment.getTopics().getChangelog(), 0).readCommitted(0);
+        var records = environment
+                .getPartition(environment.getTopics().getChangelog(), 0)
+                .readCommitted(0);
         var outputIndex = records.get(records.size() - 1);
         assertThat(outputIndex.key()).isNotNull();
         SimulatedTransaction next = environment.cluster().beginTransaction();

@@ -1,0 +1,20 @@
+# An owner replaced the write receipt of a lost commit
+
+**Found by** `models/receipt.pml`. The changelog lost a commit, the owner stored its next transaction's
+[receipt](shared-output-loss.md), and that transaction aborted. A worker with an empty disk then repeated the results.
+
+**Cause.** The group keeps one receipt for each task, and the new one named a record that existed.
+
+**Fix.** The writer knows the offset after its barrier and its commits. If the changelog appends below it, the transaction
+fails before its receipt. The next acquisition finds the old receipt and halts. Repairs have the same check. An intact log
+never reuses an offset.
+
+**Tests.** `SharedOutputLossTest#ownerKeepsTheReceiptOfALostCommit`, `LogContract#commitBelowItsMinOffsetFailsWithoutAWriteReceipt`.
+
+**Wrong guess.** The simulated writer first dropped the exception, so that its commit hung.
+
+**Cost.** One comparison for each receipt.
+
+**Open.** Another writer can fill all lost offsets first (`REFILL_AFTER_LOSS`); a receipt that also names its predecessor
+might cover that, and was not tried. A fenced session's delayed `OffsetCommit` restores an older receipt (`DELAYED_RECEIPT`).
+The group then holds what it does after a loss of the newer one, so no field of that one can help.
