@@ -1,9 +1,11 @@
-# Wipes block the running tasks (open)
+# Wipes blocked the running tasks
 
 Found by an independent model tester: with an fsync of 150 ms, 30 returning damaged copies stalled a worker's other tasks for 3.5 to 5.8 s, against 2 s with intact copies.
 
-**Cause.** A wipe syncs the manifest's deletion on the task's thread, before it deletes the other files.
+**Cause.** A wipe synced the manifest's deletion on the task's thread, before it deleted the other files.
 
-**No fix was tried.** That order must stay, so the wipe has to become a background job that the copy waits for.
+**Fix.** The task's thread only deletes the manifest. A background job syncs the directory and deletes the other files, and the copy waits for it. This covers damaged, outdated and unplaced copies. If the store closes first, the next open finishes the wipe.
 
-**Test.** `DiskIsolationTest#wipeSyncsNothingOnTheTaskThread`, marked `@KnownBug`.
+**Cost.** A rebuild searches for its start a second time. Wipes share the background threads with checkpoints. Applying the first commit of a reseed still wipes on the task's thread.
+
+**Tests.** `DiskIsolationTest#wipeSyncsNothingOnTheTaskThread` and `#nextOpenFinishesAnInterruptedWipe`.

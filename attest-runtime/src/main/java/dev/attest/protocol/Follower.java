@@ -236,7 +236,7 @@ public final class Follower implements AutoCloseable {
             explainLostPosition(offsetsAfterLoss.getResult());
             offsetsAfterLoss = null;
         }
-        if (!host.hasReached(retryAtMs)) {
+        if (!pollWipe() || !host.hasReached(retryAtMs)) {
             return;
         }
         CommitPoint last = copy.getLastCommit();
@@ -245,6 +245,10 @@ public final class Follower implements AutoCloseable {
             CommitRecord lastLogged = search == null ? null : search.getLastRecord();
             close();
             copy.wipeIfDamaged();
+            if (!pollWipe()) {
+                // The search is repeated after the wipe.
+                return;
+            }
             if (last == null) {
                 copy.open().planRebuild(lastLogged);
             }
@@ -256,6 +260,12 @@ public final class Follower implements AutoCloseable {
             }
             reader.expectBarrier(barrier == null ? null : barrier.getBarrier());
         }
+    }
+
+    private boolean pollWipe() {
+        boolean isDone = trackDiskWait(copy.pollWipe(host));
+        progressCount += isDone ? 0 : 1;
+        return isDone;
     }
 
     private void explainLostPosition(OffsetRange range) {

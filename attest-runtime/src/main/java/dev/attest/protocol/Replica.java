@@ -23,6 +23,9 @@ public interface Replica {
     /** Notes that the files must be wiped before the store is used. */
     void markDamaged(String reason);
 
-    /** Deletes damaged files. The caller has found that the log can rebuild them. */
+    /** Starts to delete damaged files. The caller has found that the log can rebuild them. */
     void wipeIfDamaged();
+
+    /** Returns whether no wipe is in progress. The copy counts as damaged during one. */
+    boolean pollWipe(Scheduling scheduling);
 }

@@ -34,6 +34,7 @@ final class LocalCopy implements Replica {
     private @Nullable TransferProgress transferProgress;
     private CopyRole role = CopyRole.UNPLACED;
     private boolean isForeign;
+    private boolean isWiping;
     private long closedOffset;
     private long diskBytes;
     private long checkpointProgress;
@@ -164,14 +165,32 @@ final class LocalCopy implements Replica {
         rebuildReason = null;
     }
 
-    /** Deletes the files. The caller has found that the log can rebuild them. */
+    /** Starts to delete the files; see {@link #pollWipe}. The caller has found that the log can rebuild them. */
     void wipe(String reason) {
         LOGGER.warn("Task {}: deleting the local state: {}", partition, reason);
         context.listener().onWipe(partition, reason);
-        open().wipe();
+        open().startWipe();
+        markDamaged(reason);
+        isWiping = true;
         setDiskBytes(0);
-        damage = null;
-        rebuildReason = reason;
+    }
+
+    @Override
+    public boolean pollWipe(Scheduling scheduling) {
+        if (isWiping && !open().pollWipe(scheduling.getNowMs())) {
+            scheduling.scheduleStep(Backpressure.POLL_INTERVAL_MS);
+            return false;
+        }
+        endWipe();
+        return true;
+    }
+
+    /** An interrupted wipe also leaves no damage, because it has deleted the manifest. */
+    private void endWipe() {
+        if (isWiping) {
+            isWiping = false;
+            damage = null;
+        }
     }
 
     @Override
@@ -255,6 +274,7 @@ final class LocalCopy implements Replica {
         if (store != null) {
             store.close();
             store = null;
+            endWipe();
         }
     }
 

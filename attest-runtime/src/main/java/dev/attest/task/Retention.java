@@ -45,16 +45,19 @@ final class Retention implements AutoCloseable {
     }
 
     boolean isDeleted() {
-        return isDeleted;
+        return isDeleted && !copy.isOpen();
     }
 
     void advance(TaskControl control, Supplier<Changelog> changelog, TaskHost host) {
+        if (!copy.pollWipe(host) && !host.isClosing()) {
+            return;
+        }
         long ageMs = host.getNowMs() - sinceMs;
         if (!isExamined && !host.isClosing()) {
             isExamined = true;
             copy.open();
         }
-        if ((host.isClosing() || ageMs >= OPEN_MS) && copy.pollCheckpoint(host)) {
+        if ((host.isClosing() || isDeleted || ageMs >= OPEN_MS) && copy.pollCheckpoint(host)) {
             copy.close();
         }
         boolean isHeldElsewhere = !control.claims().isEmpty() && Halt.findSharedCause(control, context) == null;
@@ -105,7 +108,9 @@ final class Retention implements AutoCloseable {
                     + (isExpired ? " for " + retentionMs / 60_000 + " minutes" : " recently, and disk space is low"));
             isDeleted = true;
         }
-        copy.close();
+        if (copy.pollWipe(host)) {
+            copy.close();
+        }
     }
 
     @Override

@@ -121,6 +121,15 @@ public interface TaskStore extends AutoCloseable {
     /** Durably revokes the manifest, then deletes the files. The store is then empty and usable. */
     void wipe();
 
+    /**
+     * Starts a {@link #wipe} whose sync and deletions run in the background. Until {@link #pollWipe} returns true, the
+     * store is unusable. If it is closed earlier, the next open finds no manifest and deletes the remaining files.
+     */
+    void startWipe();
+
+    /** Returns whether no wipe is in progress, and rethrows the failure of one that has ended. */
+    boolean pollWipe(long nowMs);
+
     /** Releases memory and descriptors without a checkpoint. Never throws. */
     @Override
     void close();

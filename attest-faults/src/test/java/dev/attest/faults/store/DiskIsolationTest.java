@@ -3,7 +3,6 @@ package dev.attest.faults.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
@@ -141,17 +140,46 @@ class DiskIsolationTest {
     }
 
     @Test
-    @KnownBug("operations on the task's thread")
-    void wipeSyncsNothingOnTheTaskThread() {
+    void wipeSyncsNothingOnTheTaskThread() throws IOException {
         SimulatedFileSystem fileSystem = PopulatedDisk.create(1).disk().mount();
         try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 2)) {
             process.drainBackgroundWork();
             List<Operation> operations = new ArrayList<>();
             fileSystem.setFault((operation, path) -> operations.add(operation));
 
-            process.store.wipe();
+            process.store.startWipe();
+            assertThat(process.store.pollWipe(10_000)).isFalse();
 
             assertThat(operations).as("operations on the task's thread").doesNotContain(Operation.SYNC_DIRECTORY);
+            assertThat(fileSystem.listDirectory(StoreProcess.TASK_DIRECTORY)).isNotEmpty();
+
+            process.runJobs(Integer.MAX_VALUE);
+
+            assertThat(operations).containsOnlyOnce(Operation.SYNC_DIRECTORY);
+            operations.clear();
+            assertThat(process.store.pollWipe(10_000)).isTrue();
+            assertThat(operations).isEmpty();
+            assertThat(process.store.getLastCommit()).isNull();
+            assertThat(fileSystem.listDirectory(StoreProcess.TASK_DIRECTORY)).isEmpty();
+        }
+    }
+
+    @Test
+    void nextOpenFinishesAnInterruptedWipe() throws IOException {
+        SimulatedFileSystem fileSystem = PopulatedDisk.create(1).disk().mount();
+        try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 2)) {
+            process.store.startWipe();
+            process.store.close();
+            List<Operation> operations = new ArrayList<>();
+            fileSystem.setFault((operation, path) -> operations.add(operation));
+
+            try (TaskStore reopened = process.directory.openTask(StoreProcess.IDENTITY)) {
+                assertThat(reopened.getLastCommit()).isNull();
+                assertThat(operations)
+                        .filteredOn(operation -> operation == Operation.SYNC_DIRECTORY || operation == Operation.DELETE)
+                        .startsWith(Operation.SYNC_DIRECTORY, Operation.DELETE);
+                assertThat(fileSystem.listDirectory(StoreProcess.TASK_DIRECTORY)).isEmpty();
+            }
         }
     }
 

@@ -39,6 +39,7 @@ final class LocalTaskStore implements TaskStore {
     private TaskState state;
     private Maintenance maintenance;
     private @Nullable TaskWriteBuffer buffer;
+    private @Nullable BackgroundJob wipeJob;
     private CopyRole role = CopyRole.STANDBY;
     private FormatVersion minVersion = FormatVersion.V1;
 
@@ -290,11 +291,44 @@ final class LocalTaskStore implements TaskStore {
 
     @Override
     public void wipe() {
+        discardState();
+        directory.finishWipe();
+        resetState();
+    }
+
+    @Override
+    public void startWipe() {
+        discardState();
+        wipeJob = new BackgroundJob(directory, 0, context -> directory.finishWipe());
+        shared.jobs().submitJob(wipeJob, JobQueue.Priority.CHECKPOINT, 0);
+    }
+
+    @Override
+    public boolean pollWipe(long nowMs) {
+        BackgroundJob job = wipeJob;
+        if (job == null) {
+            return true;
+        }
+        // The job can wait for the rate limit while no usable store advances the queue's time.
+        shared.jobs().advanceTime(nowMs);
+        if (!job.isDone()) {
+            return false;
+        }
+        job.takeFiles();
+        wipeJob = null;
+        resetState();
+        return true;
+    }
+
+    private void discardState() {
         if (isClosed) {
             throw new IllegalStateException("the store is closed");
         }
-        fail("the wipe failed");
-        directory.wipe();
+        fail("the wipe has not finished");
+        directory.deleteManifest();
+    }
+
+    private void resetState() {
         state = createState();
         maintenance = new Maintenance(shared, identity, directory, state, random);
         failure = null;
@@ -330,6 +364,10 @@ final class LocalTaskStore implements TaskStore {
     /** Cancels all jobs and releases all memory and descriptors. */
     private void fail(String reason) {
         failure = reason;
+        if (wipeJob != null) {
+            wipeJob.cancel();
+            wipeJob = null;
+        }
         maintenance.close();
         dropBuffer();
         state.close();

@@ -193,8 +193,8 @@ final class TaskDirectory {
         }
     }
 
-    /** Revokes the manifest, then deletes all files. */
-    void wipe() {
+    /** Starts a wipe. The deletion is not durable before {@link #finishWipe}. */
+    void deleteManifest() {
         // The damage can be that the directory was deleted.
         isCreated = false;
         syncedPartitions.remove(partition);
@@ -203,6 +203,10 @@ final class TaskDirectory {
         } catch (IOException e) {
             throw describeFailure("revoke the manifest", e);
         }
+    }
+
+    /** Makes the deletion of the manifest durable, then deletes all files. */
+    void finishWipe() {
         deleteFilesExcept(List.of(), true);
         deleteOffer();
     }
