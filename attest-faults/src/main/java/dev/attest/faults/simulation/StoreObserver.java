@@ -22,6 +22,7 @@ final class StoreObserver implements InvocationHandler {
     private final Copy copy;
     private final ProcessObserver process;
     private @Nullable CommitPoint lastCommit;
+    private boolean isWiping;
 
     private StoreObserver(TaskStore store, Copy copy, ProcessObserver process) {
         this.store = store;
@@ -47,7 +48,8 @@ final class StoreObserver implements InvocationHandler {
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
         boolean isWipe = method.getName().equals("wipe");
-        if (isWipe) {
+        if (isWipe || method.getName().equals("startWipe")) {
+            isWiping = true;
             process.record(new Event.Wiping(copy, lastCommit, process.getWipeReason()));
             copy.disk().durableSequences().remove(copy.partition());
             lastCommit = null;
@@ -59,7 +61,8 @@ final class StoreObserver implements InvocationHandler {
             }
         }
         Object result = invokeTarget(store, method, arguments);
-        if (isWipe) {
+        if (isWipe || (isWiping && method.getName().equals("pollWipe") && Boolean.TRUE.equals(result))) {
+            isWiping = false;
             copy.disk().damagedPartitions().remove(copy.partition());
         } else if (method.getName().equals("getDurableCommit") && result instanceof CommitPoint durable) {
             copy.disk()

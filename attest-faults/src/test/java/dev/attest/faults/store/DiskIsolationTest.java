@@ -178,7 +178,8 @@ class DiskIsolationTest {
                 assertThat(operations)
                         .filteredOn(operation -> operation == Operation.SYNC_DIRECTORY || operation == Operation.DELETE)
                         .startsWith(Operation.SYNC_DIRECTORY, Operation.DELETE);
-                assertThat(fileSystem.listDirectory(StoreProcess.TASK_DIRECTORY)).isEmpty();
+                assertThat(fileSystem.listDirectory(StoreProcess.TASK_DIRECTORY))
+                        .isEmpty();
             }
         }
     }
