@@ -22,6 +22,6 @@
 | `deduplicate` | 2,306 (2,053 to 2,440) | 2,325 (1,856 to 2,358) |
 | `count` | 877 (853 to 878) | 916 (862 to 975) |
 
-**Open.** A flip in a field, a reference, a variable or a buffer in use. A check would itself depend on those.
+**Open.** A flip in a field, a reference, a variable or a buffer in use. One chosen field could be guarded, but a check itself depends on fields and variables: a lookup result that flips after the last check cannot be told from the correct result for an absent entry.
 
 **Tests.** `HeapDamageTest.flippedBitInAnArrayChangesNoAnswer`. `damagedFieldHidesNoMember` shows the limit.

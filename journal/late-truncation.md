@@ -10,4 +10,4 @@
 
 **Cost.** At level 1, one fetch or a binary search per task and process. The search ends at the rebuild start, so frequent restarts can retain two windows. A replay can pause for a snapshot.
 
-**Open.** Buckets that are already wide. Narrowing them needs new digests and labels for every run, and was not attempted.
+**Open.** Buckets that are already wide. Narrowing them needs new digests and labels for every run, and was not attempted. A run stores one digest per bucket, which can be summed into wider buckets but not split, so stored runs could not be verified against a narrower layout without a migration.
