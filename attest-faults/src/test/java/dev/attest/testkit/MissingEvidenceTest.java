@@ -12,7 +12,10 @@ import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.log.PublishedOffset;
+import java.util.Map;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.ApplicationProgram;
@@ -128,6 +131,39 @@ class MissingEvidenceTest {
         restartWorker(defineForwarding());
 
         assertThat(readResults()).as("results under the slow worker").hasSize(2);
+    }
+
+    @Test
+    void windowBehindAStageWaitsForEachSourceTaskBelowLevel3() {
+        assertWindowCountsALaggingTask(0);
+    }
+
+    @Test
+    @KnownBug("count of the window")
+    void resetOfTheConsumerGroupClosesNoWindowBelowLevel3() {
+        assertWindowCountsALaggingTask(2);
+    }
+
+    private void assertWindowCountsALaggingTask(long groupOffset) {
+        holdLevel();
+        var windows = WindowSpec.tumbling("counts", Serdes.String(), Serdes.Long(), Duration.ofSeconds(1), Duration.ZERO);
+        for (int partition = 0; partition < TASK_COUNT; partition++) {
+            appendRecord(INPUT, partition, "key", 0);
+            appendRecord(INPUT, partition, "key", MINUTE_MS);
+        }
+        int lagging = 1 - Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), TASK_COUNT);
+        SimulatedPartition changelog = cluster.getPartition(new TopicPartition(TOPICS.getChangelog(), lagging));
+        changelog.beginOutage();
+        cluster.connect().publishOffsets(Map.of(new TopicPartition(INPUT.name(), lagging), new PublishedOffset(groupOffset, "")));
+
+        restartWorker(createBuilder()
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(ADDED))
+                .addRepartition(ADDED, task -> record -> task.getWindowStore(windows).update("key", record.getTimestampMs(), () -> 0L, count -> count + 1))
+                .addWindows(windows, task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString())));
+        changelog.endOutage();
+        scheduler.runFor(MINUTE_MS);
+
+        assertThat(readResults()).hasSize(1).as("count of the window").containsExactly("2");
     }
 
     private void holdLevel() {

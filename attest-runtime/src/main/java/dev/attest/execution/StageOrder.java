@@ -9,7 +9,9 @@ import dev.attest.program.RecordId;
 import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Stall;
 import dev.attest.store.KeyValueBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,10 @@ final class StageOrder {
     private final List<MergeGroup> sourceGroups = new ArrayList<>();
     private final List<StageLevel> levels = new ArrayList<>();
     private final Map<MergeGroup, Step> steps = new LinkedHashMap<>();
+
+    /** The indexes of the stages whose buffers must be emptied before any other step. */
+    private final Deque<Integer> abandonedStages = new ArrayDeque<>();
+
     private long idleTimeMs;
 
     StageOrder(Application application, List<InputRunner<?, ?>> inputs, TaskScope scope, ExecutionContext context) {
@@ -88,6 +94,9 @@ final class StageOrder {
         for (InputRunner<?, ?> stage : stages) {
             MergeGroup group = new MergeGroup(List.of(stage), inputs);
             steps.put(group, (dueWork, action) -> bufferRecord(group));
+            if (StageOffsets.hasAbandonedRecords(context.progress(), stage.getTopic())) {
+                abandonedStages.add(stages.indexOf(stage));
+            }
         }
         steps.put(new MergeGroup(List.of(), List.of()), (dueWork, action) -> sharedTime.runStep(dueWork));
         for (int depth = 0; depth <= clocks.getMaxDepth(); depth++) {
@@ -217,7 +226,19 @@ final class StageOrder {
 
     /** Does one step of {@code group}, and returns its units of work. */
     long runStep(MergeGroup group, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
+        if (!abandonedStages.isEmpty()) {
+            discardAbandonedRecord();
+            return 1;
+        }
         return Objects.requireNonNull(steps.get(group)).run(dueWork, processRecord);
+    }
+
+    private void discardAbandonedRecord() {
+        levels.stream()
+                .map(level -> level.getBuffer(abandonedStages.getFirst()))
+                .filter(buffer -> buffer.getFirstTimeMs() != StageBuffer.EMPTY)
+                .findFirst()
+                .ifPresentOrElse(StageBuffer::removeFirst, abandonedStages::removeFirst);
     }
 
     private long runSources(MergeGroup group, ToLongFunction<InputRunner<?, ?>> processRecord) {
@@ -310,6 +331,9 @@ final class StageOrder {
         sharedTime.saveAttribute(attributes);
         for (int index = 0; index < stages.size(); index++) {
             int stageIndex = index;
+            if (!abandonedStages.contains(index)) {
+                StageOffsets.unmarkRemovedStage(stages.get(index).getTopic(), attributes);
+            }
             StageOffsets.saveAttribute(
                     stages.get(index).getTopic(),
                     levels.stream()

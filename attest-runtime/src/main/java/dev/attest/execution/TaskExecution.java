@@ -439,6 +439,7 @@ final class TaskExecution implements Execution {
         }
         SortedMap<String, String> attributes = new TreeMap<>(drainedProgress.attributes());
         scope.prepareSeal(attributes);
+        StageOffsets.markRemovedStages(topic -> scope.findInputIndex(topic) >= 0, attributes);
         if (stageOrder != null) {
             stageOrder.saveAttributes(attributes);
         }

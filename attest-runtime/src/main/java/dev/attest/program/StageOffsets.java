@@ -5,6 +5,7 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ public final class StageOffsets {
     public static final String METADATA_SEPARATOR = ";";
 
     private static final String ATTRIBUTE_PREFIX = "stage:";
+    private static final String REMOVED_PREFIX = "stage-removed:";
     private static final String VERSION_PREFIX = "1;";
 
     private StageOffsets() {}
@@ -34,6 +36,24 @@ public final class StageOffsets {
 
     public static boolean hasUnprocessedRecords(InputProgress progress, String topic) {
         return progress.attributes().containsKey(ATTRIBUTE_PREFIX + topic);
+    }
+
+    /** Marks the stages that have buffered records but do not satisfy {@code isInput}. */
+    public static void markRemovedStages(Predicate<String> isInput, Map<String, String> attributes) {
+        for (String name : List.copyOf(attributes.keySet())) {
+            if (name.startsWith(ATTRIBUTE_PREFIX) && !isInput.test(name.substring(ATTRIBUTE_PREFIX.length()))) {
+                attributes.put(REMOVED_PREFIX + name.substring(ATTRIBUTE_PREFIX.length()), "1");
+            }
+        }
+    }
+
+    /** Returns whether the stage's buffered records are those of a topic that was deleted to remove the stage. */
+    public static boolean hasAbandonedRecords(InputProgress progress, String topic) {
+        return progress.attributes().containsKey(REMOVED_PREFIX + topic) && !progress.positions().containsKey(topic);
+    }
+
+    public static void unmarkRemovedStage(String topic, Map<String, String> attributes) {
+        attributes.remove(REMOVED_PREFIX + topic);
     }
 
     /** Returns the offset of any input below which the records of the depths up to {@code maxDepth} are processed. */

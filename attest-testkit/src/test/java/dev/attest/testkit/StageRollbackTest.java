@@ -114,6 +114,26 @@ class StageRollbackTest {
         assertThat(countRunningTasks()).isEqualTo(Deployment.TASK_COUNT);
     }
 
+    @Test
+    void bufferedRecordsOfADeletedTopicDoNotReturnWithTheStage() {
+        staged = BUFFERED;
+        beginRollback();
+        deployment.deploy(DIRECT, 1);
+        deployment.cluster.deleteTopic(STAGE_TOPIC);
+        deployment.scheduler.runFor(120_000);
+        List<String> results = listResults();
+        assertThat(results).hasSizeLessThan(expected.size());
+        expected.clear();
+        expected.addAll(results);
+
+        deployment.cluster.createTopic(STAGE_TOPIC, Deployment.TASK_COUNT, 1 << 20);
+        deployment.deploy(BUFFERED, 0, 1);
+        sendRecords();
+        deployment.settle();
+
+        assertEveryResult();
+    }
+
     private void beginRollback() {
         deployment.deploy(DIRECT, 0, 1);
         deployment.deploy(staged, 0, 1);
@@ -141,13 +161,16 @@ class StageRollbackTest {
         return deployment.countRunningTasks(0) + deployment.countRunningTasks(1);
     }
 
-    private void assertEveryResult() {
-        List<String> actual = IntStream.range(0, Deployment.TASK_COUNT)
+    private List<String> listResults() {
+        return IntStream.range(0, Deployment.TASK_COUNT)
                 .boxed()
                 .flatMap(partition -> deployment.readValues("output", partition).stream())
                 .sorted()
                 .toList();
-        assertThat(actual)
+    }
+
+    private void assertEveryResult() {
+        assertThat(listResults())
                 .hasSameSizeAs(expected)
                 .isEqualTo(expected.stream().sorted().toList());
     }
