@@ -14,13 +14,12 @@ import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
-import dev.attest.log.PublishedOffset;
-import java.util.Map;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.HaltPrediction;
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
@@ -29,6 +28,7 @@ import dev.attest.testkit.simulation.SimulatedDisk;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -146,7 +146,19 @@ class MissingEvidenceTest {
 
     private void assertWindowCountsALaggingTask(long groupOffset) {
         holdLevel();
-        var windows = WindowSpec.tumbling("counts", Serdes.String(), Serdes.Long(), Duration.ofSeconds(1), Duration.ZERO);
+        var windows =
+                WindowSpec.tumbling("counts", Serdes.String(), Serdes.Long(), Duration.ofSeconds(1), Duration.ZERO);
+        ApplicationBuilder builder = createBuilder()
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(ADDED))
+                .addRepartition(
+                        ADDED,
+                        task -> record -> task.getWindowStore(windows)
+                                .update("key", record.getTimestampMs(), () -> 0L, count -> count + 1))
+                .addWindows(
+                        windows,
+                        task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()));
+        restartWorker(builder);
+        worker.kill();
         for (int partition = 0; partition < TASK_COUNT; partition++) {
             appendRecord(INPUT, partition, "key", 0);
             appendRecord(INPUT, partition, "key", MINUTE_MS);
@@ -154,12 +166,11 @@ class MissingEvidenceTest {
         int lagging = 1 - Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), TASK_COUNT);
         SimulatedPartition changelog = cluster.getPartition(new TopicPartition(TOPICS.getChangelog(), lagging));
         changelog.beginOutage();
-        cluster.connect().publishOffsets(Map.of(new TopicPartition(INPUT.name(), lagging), new PublishedOffset(groupOffset, "")));
+        cluster.connect()
+                .publishOffsets(
+                        Map.of(new TopicPartition(INPUT.name(), lagging), new PublishedOffset(groupOffset, "")));
 
-        restartWorker(createBuilder()
-                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(ADDED))
-                .addRepartition(ADDED, task -> record -> task.getWindowStore(windows).update("key", record.getTimestampMs(), () -> 0L, count -> count + 1))
-                .addWindows(windows, task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString())));
+        restartWorker(builder);
         changelog.endOutage();
         scheduler.runFor(MINUTE_MS);
 

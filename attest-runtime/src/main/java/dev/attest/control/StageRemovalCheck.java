@@ -18,7 +18,7 @@ public final class StageRemovalCheck implements AutoCloseable {
     static final String ADVICE =
             "Start one worker of the version that has the stage, and stop it with SIGTERM once it has"
                     + " caught up; or delete the topic to give up those records, including those that tasks have buffered,"
- + " which the consumer group's lag omits";
+                    + " which the consumer group's lag omits";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StageRemovalCheck.class);
     private static final long RETRY_INTERVAL_MS = 5_000;

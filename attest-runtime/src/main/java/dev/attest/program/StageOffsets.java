@@ -49,7 +49,8 @@ public final class StageOffsets {
 
     /** Returns whether the stage's buffered records are those of a topic that was deleted to remove the stage. */
     public static boolean hasAbandonedRecords(InputProgress progress, String topic) {
-        return progress.attributes().containsKey(REMOVED_PREFIX + topic) && !progress.positions().containsKey(topic);
+        return progress.attributes().containsKey(REMOVED_PREFIX + topic)
+                && !progress.positions().containsKey(topic);
     }
 
     public static void unmarkRemovedStage(String topic, Map<String, String> attributes) {

@@ -1,0 +1,11 @@
+# Abandoned stage records returned
+
+**Found by** a test of a lead: a stage was removed by deleting its topic and added again, and an old record got a result after newer ones.
+
+**Cause.** The buffer outlived the topic.
+
+**Fix.** A version without the stage marks its buffer, and a version with a new topic of that name empties it first. The advice to delete the topic names the buffered records.
+
+**Test.** `StageRollbackTest`.
+
+**Cost.** None. A task that has committed nothing without the stage still processes its buffer.
