@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -39,6 +40,7 @@ final class CsvRowReader implements RowReader {
     private @Nullable CsvReader<CsvRecord> reader;
     private Iterator<CsvRecord> records = Collections.emptyIterator();
     private String separatorPattern = "";
+    private List<String> lastValues = List.of();
     private long lineNumber = 1;
     private boolean hasExportHeader;
 
@@ -112,8 +114,9 @@ final class CsvRowReader implements RowReader {
             reader = CsvReader.builder()
                     .fieldSeparator(separator)
                     .detectBomHeader(true)
-                    .allowExtraFields(true)
-                    .allowMissingFields(true)
+                    .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                    .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                    .allowUnclosedQuote(false)
                     .maxBufferSize(MAX_FIELD_LENGTH)
                     .build(
                             CsvRecordHandler.of(handler -> handler.fieldModifier(new FieldModifier() {
@@ -169,7 +172,7 @@ final class CsvRowReader implements RowReader {
         }
     }
 
-    /** After a stray quote, the parser takes the next rows, up to the end of the file, as text of that field. */
+    /** After a stray quote, the parser takes the next rows, up to the next quote, as text of that field. */
     private void checkMultilineValue(String value) throws InvalidRowException {
         if (value.lines().skip(1).anyMatch(this::isValidRow)) {
             throw new InvalidRowException("a quoted field includes later rows; expected a closing quote before them");
@@ -193,6 +196,7 @@ final class CsvRowReader implements RowReader {
             while (records.hasNext()) {
                 CsvRecord record = records.next();
                 lineNumber = record.getStartingLineNumber();
+                lastValues = record.getFields();
                 for (String value : record.getFields()) {
                     if (!value.isBlank()) {
                         return record.getFields();
@@ -201,7 +205,7 @@ final class CsvRowReader implements RowReader {
             }
             return List.of();
         } catch (CsvParseException e) {
-            lineNumber++;
+            lineNumber += (String.join(",", lastValues) + ",").lines().count();
             throw new InvalidRowException("not valid CSV: "
                     + Objects.requireNonNullElse(e.getCause(), e).getMessage());
         }

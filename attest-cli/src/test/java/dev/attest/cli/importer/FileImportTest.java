@@ -126,6 +126,9 @@ class FileImportTest {
                 m,b,1700000000000,"unclosed
                 m,c,1700000000000,
                 """);
+        assertThatThrownBy(() -> sendFile(file, null)).hasMessageContaining("line 4: not valid CSV: Unclosed quoted");
+
+        Files.writeString(file, Files.readString(file) + "m,d,1700000000000,5\"\n");
         assertThatThrownBy(() -> sendFile(file, null))
                 .hasMessageContaining("line 4: a quoted field includes later rows");
     }

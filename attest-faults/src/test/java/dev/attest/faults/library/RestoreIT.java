@@ -150,7 +150,6 @@ class RestoreIT {
     }
 
     @Test
-    @KnownBug("exit code for a file that ends inside quotes")
     void csvThatIsCutInsideItsLastQuotedFieldIsRefused() throws IOException {
         Path file = Files.writeString(
                 directory.resolve("cut.csv"), "merchant_id,currency,payment_count,total_minor\nm,EUR,5,\"12");
