@@ -161,8 +161,19 @@ class RestoreIT {
                                 "--application-id=cut",
                                 "--input=cut-input",
                                 file.toString())
+                        .requireExitCode(2))
+                .contains("line 2", "Unclosed quoted field");
+    }
+
+    @Test
+    @KnownBug("exit code for a total that is cut")
+    void csvThatIsCutInsideItsLastUnquotedFieldIsRefused() throws IOException {
+        String content = "merchant_id,currency,payment_count,total_minor\nm,EUR,5,1200\n";
+        Path file = Files.writeString(directory.resolve("unquoted.csv"), content.substring(0, content.length() - 3));
+
+        assertThat(CommandResult.runAttest("import", "--dry-run", file.toString())
                         .exitCode())
-                .as("exit code for a file that ends inside quotes")
+                .as("exit code for a total that is cut")
                 .isEqualTo(2);
     }
 
