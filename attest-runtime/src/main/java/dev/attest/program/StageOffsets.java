@@ -57,6 +57,11 @@ public final class StageOffsets {
         attributes.remove(REMOVED_PREFIX + topic);
     }
 
+    /** Returns the offset of any input below which all records are processed. */
+    public static long getProcessedOffset(InputProgress progress, String topic) {
+        return getProcessedOffset(progress, topic, Integer.MAX_VALUE);
+    }
+
     /** Returns the offset of any input below which the records of the depths up to {@code maxDepth} are processed. */
     public static long getProcessedOffset(InputProgress progress, String topic, int maxDepth) {
         InputPosition position = progress.positions().get(topic);

@@ -2,6 +2,7 @@ package dev.attest.worker;
 
 import dev.attest.log.InputLag;
 import dev.attest.program.RecordId;
+import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputProgress;
@@ -12,6 +13,7 @@ import dev.attest.task.WorkerContext;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,8 +127,13 @@ final class ProgressWatch {
         if (lookup == null) {
             // The lookups of all tasks start in one step, and so share their requests.
             nextLookupMs = Clock.computeNextTickMs(nowMs, LOOKUP_INTERVAL_MS);
+            InputProgress progress = committed;
             lookup = InputLag.requestLag(
-                    context.log(), context.program().getTopics().inputs(), partition, committed.positions());
+                    context.log(),
+                    context.program().getTopics().inputs().stream()
+                            .map(topic -> new TopicPartition(topic, partition))
+                            .toList(),
+                    input -> StageOffsets.getProcessedOffset(progress, input.topic()));
         }
     }
 

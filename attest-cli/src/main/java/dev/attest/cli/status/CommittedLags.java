@@ -5,12 +5,15 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.RebuildStartSearch;
 import dev.attest.log.InputLag;
 import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
+import dev.attest.program.StageOffsets;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -30,22 +33,31 @@ final class CommittedLags {
 
     /** Returns the lags by partition. A partition is absent or -1 if its changelog or an input cannot be read in time. */
     static Map<Integer, Long> measureLags(
-            Log log, String changelog, Collection<String> declaredInputs, List<Integer> partitions) {
+            Log log, String changelog, Collection<String> declaredInputs, int taskCount, List<Integer> partitions) {
         if (partitions.isEmpty()) {
             return Map.of();
         }
-        Map<Integer, Map<String, InputPosition>> positions = readPositions(log, changelog, partitions);
+        Map<Integer, InputProgress> positions = readPositions(log, changelog, partitions);
         Set<String> inputs = new TreeSet<>(declaredInputs);
         if (inputs.isEmpty()) {
-            positions.values().forEach(byTopic -> inputs.addAll(byTopic.keySet()));
+            positions
+                    .values()
+                    .forEach(progress -> inputs.addAll(progress.positions().keySet()));
         }
         if (inputs.isEmpty()) {
             return Map.of();
         }
         Map<Integer, CompletableFuture<Long>> requests = new HashMap<>();
-        positions.forEach((partition, byTopic) -> requests.put(
+        CompletableFuture<LogDescription> description = log.describeTopics(List.copyOf(inputs));
+        positions.forEach((partition, progress) -> requests.put(
                 partition,
-                InputLag.requestLag(log, inputs, partition, byTopic)
+                description
+                        .thenCompose(topics -> InputLag.requestLag(
+                                log,
+                                listInputs(topics, inputs, partition, taskCount),
+                                input -> input.partition() == partition
+                                        ? StageOffsets.getProcessedOffset(progress, input.topic())
+                                        : 0))
                         .exceptionally(failure -> UNKNOWN)
                         .completeOnTimeout(UNKNOWN, TIMEOUT_MS, TimeUnit.MILLISECONDS)));
         Map<Integer, Long> lags = new HashMap<>();
@@ -53,9 +65,22 @@ final class CommittedLags {
         return lags;
     }
 
-    private static Map<Integer, Map<String, InputPosition>> readPositions(
-            Log log, String changelog, List<Integer> partitions) {
-        Map<Integer, Map<String, InputPosition>> positions = new HashMap<>();
+    /** An added partition has no task, so it counts for the task with the same remainder of {@code taskCount}. */
+    private static List<TopicPartition> listInputs(
+            LogDescription description, Set<String> inputs, int task, int taskCount) {
+        List<TopicPartition> partitions = new ArrayList<>();
+        for (String input : inputs) {
+            LogDescription.Topic topic = description.topics().get(input);
+            int partitionCount = Math.max(taskCount, topic == null ? 0 : topic.getPartitionCount());
+            for (int partition = task; partition < partitionCount; partition += taskCount) {
+                partitions.add(new TopicPartition(input, partition));
+            }
+        }
+        return partitions;
+    }
+
+    private static Map<Integer, InputProgress> readPositions(Log log, String changelog, List<Integer> partitions) {
+        Map<Integer, InputProgress> positions = new HashMap<>();
         BlockingScheduling scheduling = new BlockingScheduling();
         long deadlineMs = scheduling.getNowMs() + TIMEOUT_MS;
         try (LogReader reader = log.openReader(LogReader.Purpose.CHANGELOG)) {
@@ -73,14 +98,13 @@ final class CommittedLags {
         return positions;
     }
 
-    private static boolean pollSearch(
-            int partition, RebuildStartSearch search, Map<Integer, Map<String, InputPosition>> positions) {
+    private static boolean pollSearch(int partition, RebuildStartSearch search, Map<Integer, InputProgress> positions) {
         try {
             if (!search.pollLastStableCommit()) {
                 return false;
             }
             CommitHeader last = search.getLastCommit();
-            positions.put(partition, last == null ? Map.of() : last.progress().positions());
+            positions.put(partition, last == null ? InputProgress.INITIAL : last.progress());
         } catch (LogDamageException | LogException | StoreException e) {
             // The lag stays unknown. The task's own halt names the damage.
         }

@@ -53,6 +53,7 @@ public final class StatusSource implements AutoCloseable {
                                 log,
                                 changelog,
                                 status.inputs(),
+                                status.tasks().size(),
                                 status.tasks().stream()
                                         .filter(task -> !TaskRow.isAdvancing(task))
                                         .map(ClusterStatus.Task::partition)

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.attest.api.Partitioner;
 import dev.attest.cli.status.StatusSource;
+import dev.attest.cli.status.TaskRow;
 import dev.attest.config.AttestConfig;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
@@ -155,6 +156,23 @@ class ClockAndPartitioningIT {
             waitForHalts(job, "6 partitions");
             assertThat(countAccepted(job)).isEqualTo(MERCHANT_COUNT);
             assertThat(readResults(job)).noneMatch(result -> new String(result.value(), UTF_8).contains("rejected"));
+        }
+    }
+
+    @Test
+    void lagIncludesAddedInputPartitions() {
+        try (PaymentsJob job = createJob("grown-lag", 4);
+                StatusSource source = new StatusSource(cluster.getBootstrapServers(), job.getApplicationId())) {
+            job.startWorker();
+            job.waitForRunningTasks(status -> true);
+            growTopic(job.getInputTopic(), 6);
+            waitForHalts(job, "6 partitions");
+            sendPayments(job, "a", merchant -> 5, Duration.ZERO);
+
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(source.readStatus().tasks())
+                            .map(TaskRow::inputLag)
+                            .containsExactly(0L, (long) MERCHANT_COUNT, 0L, 0L));
         }
     }
 
