@@ -102,6 +102,26 @@ final class StageOrder {
         for (int depth = 0; depth <= clocks.getMaxDepth(); depth++) {
             addLevel(depth);
         }
+        addVersionedTables();
+    }
+
+    private void addVersionedTables() {
+        RowVersions versions = new RowVersions(
+                context.state().getKeyValueStore(StageBuffer.DEFINITION.name()), scope.getTransaction());
+        Map<String, List<InputRunner<?, ?>>> inputsByStore = new LinkedHashMap<>();
+        for (InputRunner<?, ?> source : mergedSources.listInputs()) {
+            KeyValueSpec<?, ?> table = source.getBinding().findMaterializedStore();
+            if (table != null) {
+                inputsByStore
+                        .computeIfAbsent(StoreLayout.getName(table), name -> new ArrayList<>())
+                        .add(source);
+            }
+        }
+        inputsByStore.forEach((name, inputs) ->
+                scope.getStores().addVersionedTable(name, new VersionedTable(name, inputs, versions, scope)));
+        steps.put(
+                new MergeGroup(List.of(), List.of()),
+                (dueWork, action) -> versions.purgeVersion(clocks.getTimeMs(clocks.getMaxDepth())) ? 1 : 0);
     }
 
     /** Returns whether the stages of {@code application} can be buffered. A gate or a handover needs an input's position. */

@@ -7,7 +7,9 @@ import dev.attest.api.WindowSpec;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.kafka.common.serialization.Serde;
 
@@ -16,6 +18,7 @@ final class TypedStores {
     private final String applicationId;
     private final List<StoreDefinition> definitions;
     private final Function<String, KeyValueBuffer> keyValueStores;
+    private final Map<String, VersionedTable> versionedTables = new HashMap<>();
     private final TaskTime time;
     private final AccessScope access;
 
@@ -30,6 +33,11 @@ final class TypedStores {
         this.keyValueStores = keyValueStores;
         this.time = time;
         this.access = access;
+    }
+
+    /** Routes all access to the store {@code name} through {@code table}. Must precede every view of that store. */
+    void addVersionedTable(String name, VersionedTable table) {
+        versionedTables.put(name, table);
     }
 
     <K, V> TypedKeyValueStore<K, V> openKeyValueStore(KeyValueSpec<K, V> spec) {
@@ -93,7 +101,8 @@ final class TypedStores {
     }
 
     private KeyValueBuffer getEntries(String name) {
-        return keyValueStores.apply(
+        KeyValueBuffer table = versionedTables.get(
                 getDefinition(name, StoreDefinition.Kind.KEY_VALUE).name());
+        return table == null ? keyValueStores.apply(name) : table;
     }
 }

@@ -3,9 +3,12 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
+import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Processors;
+import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
@@ -13,6 +16,11 @@ import dev.attest.api.WindowedSetSpec;
 import dev.attest.faults.KnownBug;
 import dev.attest.testkit.TestDriver;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +30,9 @@ class StageWithTimersTest {
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
     private static final Topic<String, String> OUTPUT = Topic.of("output", Serdes.String(), Serdes.String());
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> ROWS = Topic.of("rows", Serdes.String(), Serdes.String());
+    private static final KeyValueSpec<String, String> TABLE =
+            KeyValueSpec.of("table", Serdes.String(), Serdes.String());
     private static final TimerSpec<String> TIMERS = TimerSpec.of("timers", Serdes.String());
 
     @Test
@@ -73,6 +84,105 @@ class StageWithTimersTest {
         assertThat(driver.readOutput(OUTPUT))
                 .as("the timer that a repartitioned record cancels")
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stageAndItsSourceEachJoinTheTableOfTheirTime(boolean hasTimeToLive) {
+        var table = hasTimeToLive ? TABLE.withTimeToLive(Duration.ofMillis(500)) : TABLE;
+        TestDriver driver = new TestDriver(createTableBuilder(table)
+                .addInput(
+                        INPUT,
+                        InputMode.MERGED,
+                        task -> record -> task.getOutput(STAGE).emit("key", formatRows(task, table)))
+                .addRepartition(
+                        STAGE,
+                        task -> record -> task.getOutput(OUTPUT)
+                                .emit(
+                                        record.getValue(),
+                                        formatRows(task, table)
+                                                + task.getKeyValueStore(table).get("a")))
+                .build());
+        driver.send(ROWS, "a", "1", 10);
+        driver.send(ROWS, "a\0", "1", 10);
+        driver.send(INPUT, "key", "", 10);
+        driver.send(ROWS, "a", "2", 20);
+        driver.send(ROWS, "a", "3", 20);
+        driver.send(ROWS, "b", "1", 20);
+        driver.send(INPUT, "key", "", 25);
+        driver.send(ROWS, "a", null, 30);
+        driver.send(ROWS, "a\0", null, 30);
+        driver.send(INPUT, "key", "", 35);
+        driver.send(ROWS, "", "1", 1_000);
+        driver.send(ROWS, "b", "2", 1_000);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .map(record -> record.getKey() + record.getValue())
+                .containsExactly("[a=1, a\0=1][a=1, a\0=1]1", "[a=3, a\0=1, b=1][a=3, a\0=1, b=1]3", "[b=1][b=1]null");
+    }
+
+    @Test
+    void secondStageAndItsTimerScanTheTableOfTheirTime() {
+        Topic<String, String> second = Topic.managed("second", Serdes.String(), Serdes.String());
+        var timers = TimerSpec.of("reports", Serdes.String());
+        TestDriver driver = new TestDriver(createTableBuilder(TABLE)
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addRepartition(STAGE, Processors.forward(second))
+                .addRepartition(second, task -> record -> {
+                    task.getOutput(OUTPUT).emit("key", formatRows(task, TABLE));
+                    task.getTimers(timers).schedule("key", record.getTimestampMs() + 1_500);
+                })
+                .addTimers(
+                        timers, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, formatRows(task, TABLE)))
+                .build());
+        Random random = new Random(1);
+        SortedMap<String, String> rows = new TreeMap<>();
+        List<String> expected = new ArrayList<>();
+        for (int timeMs = 1; timeMs <= 4_000; timeMs++) {
+            String key = "key-" + random.nextInt(400);
+            String value = random.nextInt(3) == 0 ? null : Integer.toString(timeMs);
+            if (timeMs == 1_000 || timeMs == 2_500) {
+                expected.add(rows.entrySet().toString());
+            } else {
+                rows.compute(key, (absent, previous) -> value);
+                driver.send(ROWS, key, value, timeMs);
+            }
+        }
+        driver.send(INPUT, "key", "", 1_000);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).isEqualTo(expected);
+    }
+
+    @Test
+    void laterRowReplacesTheWriteOfAStage() {
+        TestDriver driver = new TestDriver(createTableBuilder(TABLE)
+                .addInput(INPUT, InputMode.MERGED, Processors.forward(STAGE))
+                .addRepartition(STAGE, task -> record -> {
+                    var rows = task.getKeyValueStore(TABLE);
+                    rows.put("key", rows.get("key") + record.getValue());
+                    task.getOutput(OUTPUT).emit("key", rows.get("key"));
+                })
+                .build());
+        driver.send(ROWS, "key", "1", 10);
+        driver.send(INPUT, "key", "a", 11);
+        driver.send(INPUT, "key", "b", 12);
+        driver.send(ROWS, "key", "2", 20);
+        driver.send(INPUT, "key", "c", 21);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("1a", "1ab", "2c");
+    }
+
+    /** The timers make the job depend on time. */
+    private static ApplicationBuilder createTableBuilder(KeyValueSpec<String, String> table) {
+        return Application.builder()
+                .addStore(table)
+                .addOutput(OUTPUT)
+                .addTimers(TIMERS, task -> (key, timeMs) -> {})
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(table));
+    }
+
+    private static String formatRows(TaskContext task, KeyValueSpec<String, String> table) {
+        return task.getKeyValueStore(table).scan(null, null).toList().toString();
     }
 
     @Test

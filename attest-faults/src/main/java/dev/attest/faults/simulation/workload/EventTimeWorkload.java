@@ -28,7 +28,7 @@ public final class EventTimeWorkload implements Workload {
         MERGED_INPUTS,
         /** Through a stage that is merged with the table. */
         UNTIMED_SOURCE,
-        /** Through a stage whose source advances stream time. The table is idle. */
+        /** Through a stage whose source advances stream time. The table runs ahead with that source. */
         TIMED_SOURCE,
         /** Through a stage, whose windows feed further windows through a second stage. */
         TWO_STAGES
@@ -65,8 +65,7 @@ public final class EventTimeWorkload implements Workload {
     @Override
     public ProducerRecord<byte[], byte[]> createInput(int partition, long eventTimeMs) {
         lastTimestampMs = Math.max(lastTimestampMs + 1, eventTimeMs);
-        boolean isRow = (topology == Topology.MERGED_INPUTS || topology == Topology.UNTIMED_SOURCE)
-                && scheduler.drawChance(0.3);
+        boolean isRow = topology != Topology.TWO_STAGES && scheduler.drawChance(0.3);
         int target = isRow || topology == Topology.MERGED_INPUTS
                 ? partition
                 : scheduler.getRandom().nextInt(taskCount);

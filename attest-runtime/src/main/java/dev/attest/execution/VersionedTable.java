@@ -1,0 +1,139 @@
+package dev.attest.execution;
+
+import dev.attest.execution.RowVersions.Version;
+import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.ScanPage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store of merged {@code materialize} inputs, as of each call's time. Those inputs can run any distance ahead of a higher
+ * {@linkplain StreamClocks depth}, so the rows that they replace are kept until every depth has reached their time
+ * ({@code journal/store-shared-by-depths.md}).
+ */
+final class VersionedTable implements KeyValueBuffer {
+    private final long tableId;
+    private final KeyValueBuffer rows;
+    private final RowVersions versions;
+    private final List<InputRunner<?, ?>> inputs;
+    private final TaskTime time;
+
+    VersionedTable(String storeName, List<InputRunner<?, ?>> inputs, RowVersions versions, TaskScope scope) {
+        tableId = RowVersions.computeTableId(storeName);
+        rows = scope.getEntries(storeName);
+        this.versions = versions;
+        this.inputs = inputs;
+        time = scope.getTime();
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        Version version = findVersion(key);
+        return version == null ? rows.get(key) : version.value();
+    }
+
+    @Override
+    public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
+        ScanPage page = rows.scanPage(from, to, limit, maxValueBytes);
+        if (limit <= 0 || !isCallBehind()) {
+            return page;
+        }
+        TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+        page.entries().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+        byte[] endKey = page.nextKey() == null ? to : page.nextKey();
+        byte[] key = versions.findFirstKey(tableId, from, endKey);
+        long byteCount = 0;
+        for (int count = 0; key != null && count < limit && byteCount < ScanPage.MAX_BYTES; count++) {
+            Version version = versions.findVersion(tableId, key, time.getWriteTimeMs());
+            byte[] value = version == null ? null : version.value();
+            if (value != null) {
+                entries.put(key, Arrays.copyOf(value, Math.min(value.length, maxValueBytes)));
+                byteCount += key.length + value.length;
+            } else if (version != null) {
+                entries.remove(key);
+            }
+            key = versions.findFirstKey(tableId, Scans.getSuccessor(key), endKey);
+        }
+        byte[] nextKey = page.nextKey();
+        if (key != null) {
+            entries.tailMap(key).clear();
+            nextKey = key;
+        }
+        while (entries.size() > limit) {
+            nextKey = entries.pollLastEntry().getKey();
+        }
+        return new ScanPage(
+                entries.entrySet().stream()
+                        .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
+                        .toList(),
+                nextKey);
+    }
+
+    @Override
+    public void prefetch(byte[] key) {
+        rows.prefetch(key);
+    }
+
+    @Override
+    public long estimateEntryCount() {
+        return rows.estimateEntryCount();
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        writeRow(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        writeRow(key, null);
+    }
+
+    /** A write of another processor goes to the version that it reads, so that a later record of the table replaces it. */
+    private void writeRow(byte[] key, byte @Nullable [] value) {
+        InputRunner<?, ?> input = findCallingInput();
+        Version version = input == null ? findVersion(key) : null;
+        if (version != null) {
+            versions.replaceVersion(tableId, key, new Version(version.endTimeMs(), value));
+            return;
+        }
+        if (input != null) {
+            retainRow(key, input.getQueue().getFirstTimestampMs());
+        }
+        if (value == null) {
+            rows.delete(key);
+        } else {
+            rows.put(key, value);
+        }
+    }
+
+    /** As in a merge, a record follows the table's earlier ones, and only those if its timestamp is invalid. */
+    private void retainRow(byte[] key, long timestampMs) {
+        long endTimeMs =
+                Math.max(versions.getLatestTimeMs(tableId), timestampMs <= time.getStreamTimeMs() ? timestampMs : 0);
+        StreamClocks clocks = time.getClocks();
+        if (endTimeMs > clocks.getTimeMs(clocks.getMaxDepth())) {
+            versions.addVersion(tableId, key, new Version(endTimeMs, rows.get(key)));
+        }
+    }
+
+    private @Nullable InputRunner<?, ?> findCallingInput() {
+        for (InputRunner<?, ?> input : inputs) {
+            if (input.findCurrentRecord() != null) {
+                return input;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Version findVersion(byte[] key) {
+        return isCallBehind() ? versions.findVersion(tableId, key, time.getWriteTimeMs()) : null;
+    }
+
+    private boolean isCallBehind() {
+        return versions.getLatestTimeMs(tableId) > time.getWriteTimeMs();
+    }
+}
