@@ -148,6 +148,13 @@ final class InputQueue implements Handover, AutoCloseable {
         return replayedResults == null ? null : replayedResults.getExpectation();
     }
 
+    ReplayExpectation.TimeBounds getReplayBounds() {
+        ReplayExpectation expectation = getExpectation();
+        return expectation != null && isReplayingBelow(expectation.endOffset())
+                ? expectation.order().timeBounds()
+                : ReplayExpectation.TimeBounds.NONE;
+    }
+
     void removeExpectation() {
         Objects.requireNonNull(replayedResults).removeExpectation();
         hasHandoverChanged = true;

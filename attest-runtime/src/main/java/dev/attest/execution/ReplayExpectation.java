@@ -25,7 +25,19 @@ public record ReplayExpectation(
      * @param offsetBeforeResults the records below it precede the first new result
      * @param comparesValues false if the values of the results depend on the original order, which is lost
      */
-    public record PriorityOrder(long offsetBeforeReplay, long offsetBeforeResults, boolean comparesValues) {}
+    public record PriorityOrder(
+            long offsetBeforeReplay, long offsetBeforeResults, boolean comparesValues, TimeBounds timeBounds) {}
+
+    /**
+     * Keeps each pair of a windowed set for at least as long as any original order of the two inputs would.
+     *
+     * @param minTimestampMs the replay stamps no pair with an earlier stream time
+     * @param endTimeMs the latest timestamp of the replayed records. A pair with its own timestamp is added before the
+     *     replay if it would be added at that time
+     */
+    public record TimeBounds(long minTimestampMs, long endTimeMs) {
+        public static final TimeBounds NONE = new TimeBounds(0, 0);
+    }
 
     /** Part of the reason with which a task halts on a difference. */
     public static final String HALT_PHRASE = "differs from the committed results";
@@ -36,7 +48,11 @@ public record ReplayExpectation(
     /** Returns the expectation for a replay that has no record. */
     public static ReplayExpectation createEmpty(long offset, boolean comparesValues) {
         return new ReplayExpectation(
-                offset, offset, new PriorityOrder(0, 0, comparesValues), ReplayDigest.EMPTY, ReplayDigest.EMPTY);
+                offset,
+                offset,
+                new PriorityOrder(0, 0, comparesValues, TimeBounds.NONE),
+                ReplayDigest.EMPTY,
+                ReplayDigest.EMPTY);
     }
 
     public static @Nullable ReplayExpectation fromProgress(InputProgress progress, String topic) {
@@ -54,7 +70,10 @@ public record ReplayExpectation(
                 Long.parseLong(fields[1]),
                 Long.parseLong(fields[2]),
                 new PriorityOrder(
-                        Long.parseLong(fields[3]), Long.parseLong(fields[4]), Boolean.parseBoolean(fields[5])),
+                        Long.parseLong(fields[3]),
+                        Long.parseLong(fields[4]),
+                        Boolean.parseBoolean(fields[5]),
+                        new TimeBounds(Long.parseLong(fields[6]), Long.parseLong(fields[7]))),
                 ReplayDigest.parseFields(sections[1]),
                 ReplayDigest.parseFields(sections[2]));
     }
@@ -82,7 +101,9 @@ public record ReplayExpectation(
 
     private String formatAttribute() {
         return FORMAT_VERSION + ";" + startOffset + ";" + endOffset + ";" + order.offsetBeforeReplay() + ";"
-                + order.offsetBeforeResults() + ";" + order.comparesValues() + "/" + expected.formatFields() + "/"
+                + order.offsetBeforeResults() + ";" + order.comparesValues() + ";"
+                + order.timeBounds().minTimestampMs() + ";" + order.timeBounds().endTimeMs() + "/"
+                + expected.formatFields() + "/"
                 + actual.formatFields();
     }
 

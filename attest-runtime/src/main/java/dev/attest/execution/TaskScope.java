@@ -110,6 +110,9 @@ final class TaskScope implements TaskContext {
             requireAttributes("the handover of topic " + topic);
         });
         handover.setReplayedResults(new ReplayedResults(topic, context.progress(), transaction));
+        if (handover.getExpectation() != null) {
+            time.setReplayedInput(handover);
+        }
         handoversByTopic.put(topic, handover);
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.execution.ReplayExpectation.TimeBounds;
 import dev.attest.store.InputProgress;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,7 @@ public final class TaskTime {
     private long minVisibleTimeMs;
 
     private Runnable ownTimeCheck = () -> {};
+    private @Nullable InputQueue replayedInput;
 
     /** {@code transaction} is null for a read of committed state, which has no time of its own. */
     TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
@@ -52,6 +54,11 @@ public final class TaskTime {
     /** {@code check} runs before a store gets its own time, and can throw to prevent that. */
     void setOwnTimeCheck(Runnable check) {
         ownTimeCheck = check;
+    }
+
+    /** Applies the {@link TimeBounds} of the expectation of {@code input} until its replay ends. */
+    void setReplayedInput(InputQueue input) {
+        replayedInput = input;
     }
 
     StreamClocks getClocks() {
@@ -185,6 +192,10 @@ public final class TaskTime {
         /** Returns the time as of which the current call sees the entries. A read changes no later call's view. */
         long getReadTimeMs() {
             return isOwn() && transaction != null ? Math.max(ownTimeMs, getCallTimeMs()) : getTimeMs();
+        }
+
+        TimeBounds getReplayBounds() {
+            return replayedInput == null ? TimeBounds.NONE : replayedInput.getReplayBounds();
         }
 
         /** Returns whether a write of the current call gives the store its own time. */

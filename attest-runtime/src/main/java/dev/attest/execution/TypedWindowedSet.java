@@ -32,26 +32,35 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
 
     @Override
     public boolean add(K key, M member) {
-        return add(key, member, Long.MAX_VALUE);
+        return addPair(key, member, Long.MAX_VALUE, time.getReplayBounds().minTimestampMs(), 0);
     }
 
     @Override
     public boolean add(K key, M member, long timestampMs) {
-        return addPair(key, member, timestampMs, 0);
+        return addPair(key, member, timestampMs, 0, time.getReplayBounds().endTimeMs());
     }
 
     @Override
     public boolean restorePair(K key, M member, long timestampMs) {
-        return addPair(key, member, timestampMs, Math.max(timestampMs, 0));
+        return addPair(
+                key,
+                member,
+                timestampMs,
+                Math.max(timestampMs, 0),
+                time.getReplayBounds().endTimeMs());
     }
 
-    private boolean addPair(K key, M member, long timestampMs, long minTimestampMs) {
+    /** A present pair counts as absent if it expires both by {@code replayEndTimeMs} and before the new one. */
+    private boolean addPair(K key, M member, long timestampMs, long minTimestampMs, long replayEndTimeMs) {
         byte[] keyBytes = keys.encode(key);
         byte[] memberBytes = members.encode(member);
         time.beginWrite(time.startsOwnTime() && pairs.isUnused());
         long timeSeconds = time.getTimeMs() / 1000;
         long timestampSeconds = Math.max(minTimestampMs, Math.min(timestampMs, time.getTimestampMs())) / 1000;
-        if (timeSeconds - timestampSeconds > windowSeconds || pairs.contains(keyBytes, memberBytes, timeSeconds)) {
+        long lookupTimeSeconds =
+                Math.max(timeSeconds, Math.min(replayEndTimeMs / 1000, timestampSeconds + windowSeconds));
+        if (timeSeconds - timestampSeconds > windowSeconds
+                || pairs.contains(keyBytes, memberBytes, lookupTimeSeconds)) {
             return false;
         }
         pairs.add(keyBytes, memberBytes, timestampSeconds);

@@ -144,7 +144,7 @@ final class PositionPlan {
     /** Follows every move, since it needs the final position in the import topic. */
     void orderImports() {
         if (canVerifyReplay() && (isUncertain || ReplayExpectation.isPending(progress))) {
-            progress = ReplayPlanner.orderImports(log, partition, progress);
+            progress = ReplayPlanner.orderImports(log, partition, progress, policy);
         }
     }
 
@@ -152,7 +152,7 @@ final class PositionPlan {
         TaskResults task = TaskResults.findResults(log, partition, progress);
         if (task == null && hasDiverged && !wasMoved) {
             requireAcceptance(
-                    !policy.equals(ResultPolicy.EXACT),
+                    policy.hasPositionStatement(),
                     "its results can end at another position than its state, " + DamagedLog.formatPositions(progress)
                             + ", and the output does not tell. Compare them, and pass --results-match if they agree. Otherwise pass"
                             + " --repeat-results or --skip-results");
@@ -162,7 +162,7 @@ final class PositionPlan {
 
     private void checkImportOffset(TopicPartition input, long offset, boolean keepsOffsets) {
         TaskImports imports = TaskImports.findImports(log, partition, progress);
-        if (imports != null && imports.partition().equals(input) && policy.equals(ResultPolicy.EXACT)) {
+        if (imports != null && imports.partition().equals(input) && !policy.hasPositionStatement()) {
             requireAcceptance(
                     imports.matchesMirrorOffset(offset, last, keepsOffsets),
                     "offset " + offset + " of " + input.topic()

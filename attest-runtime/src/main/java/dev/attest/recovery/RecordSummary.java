@@ -22,6 +22,11 @@ record RecordSummary(
         this(inputOffset, keyHash, id, timestampMs, isRemoved, false, null);
     }
 
+    /** Returns whether this result has added its ID to the state. */
+    boolean isAccepted() {
+        return id != null && !isDuplicate;
+    }
+
     /** Compares the content, not the offsets. A result without an ID can have lost its key and its timestamp. */
     boolean isResultOf(RecordSummary input, boolean comparesTimestamps) {
         boolean hasTimestamp = !comparesTimestamps || timestampMs == input.timestampMs || input.timestampMs <= 0;

@@ -4,6 +4,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.ReplayExpectation.PriorityOrder;
+import dev.attest.execution.ReplayExpectation.TimeBounds;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.InputProgress;
 import java.util.List;
@@ -52,8 +53,10 @@ final class ReplayPlanner {
     /**
      * Returns {@code progress} with the order of the unread imports. Lost commits can have confirmed their rows, so they
      * precede the first new result even if nothing is replayed.
+     *
+     * @throws IllegalStateException if the expiry of a replayed ID depends on the lost order, unless {@code policy} accepts that
      */
-    static InputProgress orderImports(DamagedLog log, int partition, InputProgress progress) {
+    static InputProgress orderImports(DamagedLog log, int partition, InputProgress progress, ResultPolicy policy) {
         TaskImports imports = TaskImports.findImports(log, partition, progress);
         TaskResults task = imports != null && (ReplayExpectation.isPending(progress) || imports.hasUnreadRows())
                 ? TaskResults.findResults(log, partition, progress)
@@ -71,18 +74,63 @@ final class ReplayPlanner {
             }
             expectation = ReplayExpectation.createEmpty(offset, true);
         }
-        PriorityOrder order = imports.planOrder(
-                IntStream.range(0, Math.toIntExact(expectation.expected().count()))
-                        .mapToObj(task.results()::findRecord)
-                        .filter(Objects::nonNull)
-                        .toList());
+        List<RecordSummary> results = IntStream.range(
+                        0, Math.toIntExact(expectation.expected().count()))
+                .mapToObj(task.results()::findRecord)
+                .filter(Objects::nonNull)
+                .toList();
+        PriorityOrder order = imports.planOrder(results, planTimeBounds(imports, task, expectation, results, policy));
         return ReplayExpectation.replaceAttribute(
                 progress,
                 topic,
                 expectation.withOrder(new PriorityOrder(
                         order.offsetBeforeReplay(),
                         order.offsetBeforeResults(),
-                        order.comparesValues() && expectation.order().comparesValues())));
+                        order.comparesValues() && expectation.order().comparesValues(),
+                        order.timeBounds())));
+    }
+
+    /**
+     * An accepted ID is stamped with the stream time, which its result does not show. Only the input has the timestamps,
+     * because the output can have {@code LogAppendTime}.
+     *
+     * @param results newest first
+     */
+    private static TimeBounds planTimeBounds(
+            TaskImports imports,
+            TaskResults task,
+            ReplayExpectation expectation,
+            List<RecordSummary> results,
+            ResultPolicy policy) {
+        long startOffset = Math.max(
+                expectation.startOffset(),
+                FormerPositions.getOffset(imports.progress(), task.input().topic()));
+        List<RecordSummary> records =
+                task.inputs().readRecords(startOffset, expectation.endOffset(), Integer.MAX_VALUE);
+        long endTimeMs = 0;
+        long firstAcceptedMs = Long.MAX_VALUE;
+        for (int index = 0; index < records.size(); index++) {
+            RecordSummary record = records.get(records.size() - 1 - index);
+            endTimeMs = Math.max(endTimeMs, record.timestampMs());
+            if (index >= results.size() || results.get(index).isAccepted()) {
+                firstAcceptedMs = Math.min(firstAcceptedMs, record.timestampMs());
+            }
+        }
+        long minTimestampMs = expectation.order().timeBounds().minTimestampMs();
+        long importTimeMs = imports.findLatestTimestampMs();
+        long leadSeconds = importTimeMs / 1000
+                - Math.max(
+                                firstAcceptedMs,
+                                Math.max(minTimestampMs, imports.progress().streamTimeMs()))
+                        / 1000;
+        if (leadSeconds > 0 && !policy.mayExpireLate() && !policy.mayRepeat()) {
+            throw new IllegalStateException("task " + task.input().partition() + " stays halted: "
+                    + imports.partition() + " has an unread import with timestamps up to " + leadSeconds
+                    + " s after those of the payments to replay. Their order is lost, and it decides when the IDs of"
+                    + " those payments expire. Reseed from a newer disk, or pass --late-expiry to keep those IDs for up"
+                    + " to " + leadSeconds + " s longer, so that no duplicate is accepted");
+        }
+        return new TimeBounds(leadSeconds > 0 ? importTimeMs : minTimestampMs, endTimeMs);
     }
 
     /** Returns the input whose replay has halted the task, or null. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation.PriorityOrder;
+import dev.attest.execution.ReplayExpectation.TimeBounds;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -69,10 +70,10 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
 
     /**
      * Orders the unread records and a replay of {@code results}, which are newest first. A record precedes the replay
-     * if it can explain a duplicate. So do rows that advance stream time, so that no replayed ID expires early, unless they
+     * if it can explain a duplicate. So do rows that advance stream time, which can explain a recurring ID, unless they
      * could expire the ID of a replayed duplicate.
      */
-    PriorityOrder planOrder(List<RecordSummary> results) {
+    PriorityOrder planOrder(List<RecordSummary> results, TimeBounds timeBounds) {
         Map<Map.Entry<Integer, String>, RecordSummary> firstResults = new HashMap<>();
         for (RecordSummary result : results) {
             if (result.id() != null) {
@@ -102,7 +103,18 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
         return new PriorityOrder(
                 Math.min(offsetBeforeReplay.get(), firstAccepted.get()),
                 endOffset,
-                !hasUnreadValue(format.totalsTest()));
+                !hasUnreadValue(format.totalsTest()),
+                timeBounds);
+    }
+
+    /** Returns the latest timestamp of the unread records, or 0. */
+    long findLatestTimestampMs() {
+        AtomicLong timestampMs = new AtomicLong();
+        var unused = hasUnreadRecord(record -> {
+            timestampMs.accumulateAndGet(record.timestamp(), Math::max);
+            return false;
+        });
+        return timestampMs.get();
     }
 
     /**

@@ -80,6 +80,11 @@ public final class RecoverCommand implements Callable<Integer> {
     boolean isMatchConfirmed;
 
     @Option(
+            names = "--late-expiry",
+            description = "For resume: permits replayed IDs to expire late if their order with an import is lost.")
+    boolean mayExpireLate;
+
+    @Option(
             names = "--keep-offsets",
             description =
                     "For move-input: states that an input of another or an unknown topic ID has the same offsets.")
@@ -107,7 +112,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 return records.applyAction(action, partitions, named, deadLetterTopic) ? Main.SUCCESS : Main.FAILURE;
             }
         }
-        ResultPolicy policy = new ResultPolicy(mayRepeatResults, maySkipResults, isMatchConfirmed);
+        ResultPolicy policy = new ResultPolicy(mayRepeatResults, maySkipResults, isMatchConfirmed, mayExpireLate);
         try (DamagedLog log = new DamagedLog(new KafkaRecoveryEnvironment(connection), isDryRun)) {
             switch (action) {
                 case "" -> {

@@ -2,19 +2,24 @@ package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.execution.ReplayExpectation;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.Event;
+import dev.attest.log.ProducerRecords;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Total;
+import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.store.StoreDefinition;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After lost commits, a task writes a new result only if its replay has reproduced the committed ones. */
 class ReplayComparisonTest extends RecoveryTestBase {
@@ -61,15 +66,104 @@ class ReplayComparisonTest extends RecoveryTestBase {
         assertNextTotal(101);
     }
 
-    @Test
-    void replayedIdKeepsTheTimeOfAnEarlierImport() {
-        assertRetryIsDuplicate(1);
+    /** Two copies give the replay a duplicate. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void replayedIdKeepsTheTimeOfAnEarlierImport(int copyCount) {
+        importId("unrelated", streamTimeMs + 600_000);
+        runWorker();
+        for (int copy = 0; copy < copyCount; copy++) {
+            appendPayment("first", 1);
+        }
+        runWorker();
+        loseCommitsAndAcceptLateExpiry();
+
+        assertExpiry("first", streamTimeMs + 600_000);
     }
 
     @Test
-    @KnownBug("result of the retry inside the window")
-    void replayWithADuplicateKeepsTheTimeOfAnEarlierImport() {
-        assertRetryIsDuplicate(2);
+    void acceptedIdOfAnEarlierImportKeepsTheTimeOfThatImport() {
+        ImportBatch batch = new ImportBatch();
+        batch.addId(MERCHANT, "first".getBytes(UTF_8), streamTimeMs);
+        batch.advanceStreamTime(streamTimeMs + 600_000);
+        appendImport(null, batch);
+        runWorker();
+        appendPayment("first", 1);
+        assertThat(runWorker()).singleElement().asString().contains("accepted");
+        loseCommitsAndAcceptLateExpiry();
+
+        assertExpiry("first", streamTimeMs + 600_000);
+    }
+
+    /** The input, the import and the output are those of the opposite order. */
+    @Test
+    void importAfterThePaymentsIsRefusedUntilTheOperatorAcceptsLateExpiry() {
+        appendPayment("first", 1);
+        runWorker();
+        importId("unrelated", streamTimeMs + 600_000);
+        runWorker();
+        loseCommitsAndAcceptLateExpiry();
+        // A halt during the replay needs no second statement.
+        publishHalt();
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(101);
+        assertExpiry("first", streamTimeMs + 600_000);
+    }
+
+    @Test
+    void importThatIsNoLaterThanThePaymentsLeavesTheirExpiryExact() {
+        streamTimeMs += 600_000;
+        importId("unrelated", streamTimeMs);
+        runWorker();
+        appendPayment("first", 1);
+        appendPayment("first", 1);
+        runWorker();
+        loseCommitsAndResume();
+
+        assertExpiry("first", streamTimeMs);
+    }
+
+    /** The import precedes the replay, in which the earlier entry of its ID is still present. */
+    @Test
+    void importedIdOutlivesAnEntryThatExpiresDuringTheReplay() {
+        appendPayment("first", 1);
+        runWorker();
+        keptEndOffset = changelog.getOffsets().end();
+        long importTimeMs = streamTimeMs + 1_000;
+        streamTimeMs = importTimeMs + getWindowMs();
+        appendPayment("second", 1);
+        runWorker();
+        importId("first", importTimeMs);
+        runWorker();
+        loseCommitsAndResume();
+
+        assertExpiry("first", importTimeMs);
+    }
+
+    @Test
+    void idWithANegativeTimestampThatRecursAfterTheWindowHaltsTheReplay() {
+        long clockOffsetMs = streamTimeMs - scheduler.getEpochMs();
+        environment.cluster().setBrokerClocks(broker -> scheduler.getEpochMs() + clockOffsetMs);
+        appendPayment("first", 1, -1);
+        runWorker();
+        streamTimeMs = scheduler.getEpochMs() + clockOffsetMs + getWindowMs();
+        appendPayment("first", 10);
+        assertThat(runWorker()).singleElement().asString().contains("accepted");
+        loseCommitsAndResume();
+
+        // The replay stamps the ID with a later reading of the brokers' clock, so its second payment is a duplicate.
+        assertHaltAndAcceptance("another status", 101);
+    }
+
+    @Test
+    void idWithANegativeTimestampThatRecursInsideTheWindowIsReplayed() {
+        appendPayment("first", 1, -1);
+        appendPayment("first", 10);
+        assertThat(runWorker()).last().asString().contains("duplicate");
+        loseCommitsAndResume();
+
+        assertNextTotal(101);
     }
 
     @Test
@@ -123,22 +217,6 @@ class ReplayComparisonTest extends RecoveryTestBase {
         assertNextTotal(111);
     }
 
-    private void assertRetryIsDuplicate(int replayedCopyCount) {
-        importId("unrelated", streamTimeMs + 600_000);
-        runWorker();
-        for (int copy = 0; copy < replayedCopyCount; copy++) {
-            appendPayment("first", 1);
-        }
-        runWorker();
-        loseCommitsAndResume();
-        streamTimeMs += 600_000;
-        appendPayment("first", 1);
-
-        assertThat(String.join("\n", runWorker()))
-                .as("result of the retry inside the window")
-                .contains("duplicate");
-    }
-
     @Test
     void readsAreRefusedUntilTheReplayHasMatched() {
         appendPayment("first", 1);
@@ -181,6 +259,36 @@ class ReplayComparisonTest extends RecoveryTestBase {
         assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":" + expectedTotal + ",");
     }
 
+    /** Requires {@code id} to be a duplicate until exactly one window after {@code timestampMs}. */
+    private void assertExpiry(String id, long timestampMs) {
+        streamTimeMs = timestampMs + getWindowMs();
+        appendPayment(id, 1);
+        streamTimeMs += 1_000;
+        appendPayment(id, 1);
+
+        assertThat(runWorker())
+                .as("results of the retries at the end of the window and after it")
+                .satisfiesExactly(
+                        result -> assertThat(result).contains("duplicate"),
+                        result -> assertThat(result).contains("accepted"));
+    }
+
+    private long getWindowMs() {
+        return 1_000
+                * environment.workload().getProgram().getStores().stream()
+                        .mapToLong(StoreDefinition::windowSeconds)
+                        .max()
+                        .orElseThrow();
+    }
+
+    private void loseCommitsAndAcceptLateExpiry() {
+        loseCommits();
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContaining("pass --late-expiry to keep those IDs for up to 600 s longer");
+        assertThat(runWorker()).isEmpty();
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, new ResultPolicy(false, false, false, true)));
+    }
+
     private void loseCommitsAndResume() {
         loseCommits();
         runAction(RecoveryTestBase::resumeTask);
@@ -204,8 +312,15 @@ class ReplayComparisonTest extends RecoveryTestBase {
     }
 
     private void appendPayment(String id, long amountMinor) {
+        appendPayment(id, amountMinor, streamTimeMs);
+    }
+
+    private void appendPayment(String id, long amountMinor, long timestampMs) {
         String value = "{\"payment_id\":\"" + id + "\",\"amount_minor\":" + amountMinor + ",\"currency\":\"EUR\"}";
-        environment.cluster().append(new ProducerRecord<>(input, 0, streamTimeMs, MERCHANT, value.getBytes(UTF_8)));
+        environment
+                .cluster()
+                .append(ProducerRecords.createRecord(
+                        input, 0, timestampMs, MERCHANT, value.getBytes(UTF_8), List.of()));
     }
 
     private void importId(String id, long timestampMs) {
