@@ -8,6 +8,4 @@
 
 **Tests.** In `ExpiredTombstoneTest`: `reloadAppliesNoTombstoneAheadOfThePosition`, `reloadDeletesARowThatIsInsertedAgainAheadOfThePosition`, `reloadDeletesARowWhoseNextValueIsDeadLettered`, and the refusal in the two long stops.
 
-**Cost.** An overwritten row is absent until its new value is processed. The refusal also counts transaction markers, and inputs that never read the table. It cannot count records that arrive after the command.
-
-**Open.** A first load that outlasts the retention still halts (`FirstTableLoadTest`). An automatic reload has not been attempted.
+**Cost.** An overwritten row is absent until its new value is processed. The refusal also counts transaction markers, and inputs that never read the table. Later records are [checked by the worker](table-catch-up.md).

@@ -20,6 +20,10 @@ public final class InputGaps {
         return "Compaction has removed unread records of " + input + " ";
     }
 
+    public static boolean reportsGap(PositionLostException failure, TopicPartition input) {
+        return String.valueOf(failure.getMessage()).contains(describeGap(input));
+    }
+
     public static long getFirstRequiredOffset(InputProgress progress, String topic) {
         return Long.parseLong(progress.attributes().getOrDefault(ATTRIBUTE_PREFIX + topic, "0"));
     }

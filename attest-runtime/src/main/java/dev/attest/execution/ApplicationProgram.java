@@ -165,7 +165,7 @@ public final class ApplicationProgram implements Program {
             String topic = input.topic().resolveName(topics.applicationId());
             if (commit != null
                     && input.findMaterializedStore() != null
-                    && TableReload.isPending(commit.header().progress(), topic)) {
+                    && TableLoad.isIncomplete(commit.header().progress(), topic)) {
                 throw new IllegalStateException("the table of topic " + topic + " is being loaded again");
             }
         }

@@ -103,15 +103,21 @@ final class InputQueue implements Handover, AutoCloseable {
         return freshness != null ? fetched : new CoalescingCursor(fetched);
     }
 
-    /** Closes the cursor, before any record is fetched. */
+    TableFreshness getFreshness() {
+        return Objects.requireNonNull(freshness, "the input is no table");
+    }
+
+    /** Closes the cursor, and discards the unprocessed records, whose tombstones can expire meanwhile. */
     void suspendFetches() {
+        batchStart = getPosition();
+        batchEnd = batchStart;
+        records = FetchedRecords.EMPTY;
+        index = 0;
         cursor.close();
         cursor = new HeldCursor(() -> 0);
     }
 
-    /** Follows a {@link TableReload} that began at {@code reloadTimeMs} of the brokers' clock. */
-    void resumeFetches(long reloadTimeMs) {
-        Objects.requireNonNull(freshness, "only a table is reloaded").recordReload(reloadTimeMs);
+    void resumeFetches() {
         cursor = openCursor();
     }
 

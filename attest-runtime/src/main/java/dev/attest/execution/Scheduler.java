@@ -34,6 +34,7 @@ final class Scheduler {
     /** @param timestampOffsetMs what is added to an entry's due time to give the timestamp of its outputs */
     private record Schedule(
             String storeName,
+            boolean isHandler,
             KeySource queue,
             IntSupplier depth,
             LongSupplier timeMs,
@@ -43,6 +44,7 @@ final class Scheduler {
     private record HandlerQueue(DueQueue entries, StreamClocks.HandlerClock clock) {}
 
     private final TaskScope scope;
+    private final TableGate tables;
     private final StreamClocks clocks;
     private final List<Schedule> schedules = new ArrayList<>();
     private final List<Supplier<Schedule>> factories = new ArrayList<>();
@@ -52,8 +54,9 @@ final class Scheduler {
     private byte @Nullable [] currentKey;
 
     /** Opens the queues. */
-    Scheduler(Application application, TaskScope scope) {
+    Scheduler(Application application, TaskScope scope, TableGate tables) {
         this.scope = scope;
+        this.tables = tables;
         clocks = scope.getTime().getClocks();
         // A factory can look up any store, so all queues are opened first.
         for (StoreSpec store : application.stores()) {
@@ -86,6 +89,9 @@ final class Scheduler {
         }
         if (earliest == null || earliestKey == null) {
             return false;
+        }
+        if (earliest.isHandler()) {
+            tables.admitHandler(earliest.timeMs().getAsLong());
         }
         runAction(earliest, earliestKey);
         return true;
@@ -181,6 +187,7 @@ final class Scheduler {
             Supplier<byte[]> first = () -> Objects.requireNonNullElse(queue.peekKey(), ExpiryPurge.INITIAL_CURSOR);
             return new Schedule(
                     StoreLayout.getExpiryIndexName(spec),
+                    /* isHandler= */ false,
                     first::get,
                     clocks::getMaxDepth,
                     () -> purge.isScheduledTooLate(first.get(), time.getPurgeTimeMs())
@@ -201,6 +208,7 @@ final class Scheduler {
             TimerHandler<K> handler = scope.callFactory(binding.factory(), subject);
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
+                    /* isHandler= */ true,
                     queue::peekKey,
                     clock::getHandlerDepth,
                     clock::getHandlerTimeMs,
@@ -220,6 +228,7 @@ final class Scheduler {
             WindowHandler<K, V> handler = scope.callFactory(binding.factory(), subject);
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
+                    /* isHandler= */ true,
                     queue::peekKey,
                     clock::getHandlerDepth,
                     clock::getHandlerTimeMs,

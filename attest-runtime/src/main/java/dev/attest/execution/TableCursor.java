@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.log.Cursor;
+import dev.attest.log.InputGaps;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
 import dev.attest.program.ExecutionContext;
@@ -53,6 +54,9 @@ final class TableCursor implements Cursor {
         if (hasGap && mayHaveRows && !isGapless && freshness.needsCheck() && !admitGap(batch)) {
             return null;
         }
+        if (hasGap) {
+            freshness.getLoad().recordGap(position.offset(), delegate.getEndOffset());
+        }
         position = batch.next();
         mayHaveRows |= !batch.records().isEmpty();
         return batch;
@@ -90,6 +94,10 @@ final class TableCursor implements Cursor {
         try {
             return delegate.poll();
         } catch (PositionLostException e) {
+            if (InputGaps.reportsGap(e, partition) && freshness.getLoad().tryScheduleReload()) {
+                switchCursor();
+                return delegate.poll();
+            }
             throw TableFreshness.explainGap(e, partition, position.offset(), freshness.isMaterialized());
         }
     }

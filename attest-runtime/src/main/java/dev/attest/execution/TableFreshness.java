@@ -20,6 +20,10 @@ public final class TableFreshness {
     /** Ends the reason of a halt at a gap of a materialized table. */
     public static final String RELOAD_ADVICE = "Run 'attest recover move-input' to load the table again";
 
+    /** Ends the reason of a halt at a call that would read a reloaded table before it is complete. */
+    public static final String INCOMPLETE_ADVICE =
+            "Run 'attest recover move-input --skip-results' to continue without the rows that compaction has removed";
+
     private static final String RETENTION_SUFFIX = "#retention";
     private static final long UNKNOWN = -1;
     private static final long MIN_RENEWAL_INTERVAL_MS = 1_000;
@@ -31,6 +35,7 @@ public final class TableFreshness {
     private final String valuePrefix;
     private final TopicSettings settings;
     private final boolean isMaterialized;
+    private final TableLoad load;
 
     /** The shortest retention under which Kafka can have removed an unread tombstone. */
     private long retentionMs;
@@ -41,6 +46,7 @@ public final class TableFreshness {
     private boolean areGapsAccepted;
     private boolean hasChanged;
     private long lastRenewalMs = Long.MIN_VALUE;
+    private long renewalStartMs;
     private @Nullable Request<Long> brokerTime;
     private @Nullable Request<Long> endOffset;
 
@@ -52,6 +58,7 @@ public final class TableFreshness {
         LogDescription.Topic topic = Destination.describeTopic(context, partition.topic());
         attributeName = ATTRIBUTE_PREFIX + partition.topic();
         valuePrefix = formatValuePrefix(topic);
+        load = new TableLoad(partition.topic(), valuePrefix, context);
         settings = new TopicSettings(partition.topic(), context);
         retentionMs = topic.tombstoneRetentionMs();
         configuredRetentionMs = retentionMs;
@@ -71,6 +78,10 @@ public final class TableFreshness {
         return Math.min(topic.tombstoneRetentionMs(), committed == null ? Long.MAX_VALUE : Long.parseLong(committed));
     }
 
+    TableLoad getLoad() {
+        return load;
+    }
+
     boolean isMaterialized() {
         return isMaterialized;
     }
@@ -86,13 +97,14 @@ public final class TableFreshness {
     public static boolean refusesGaps(InputProgress progress, String name, LogDescription.Topic topic, long nowMs) {
         return progress.attributes().containsKey(ATTRIBUTE_PREFIX + name)
                 && !TableReload.isPending(progress, name)
+                && !TableLoad.isFirstLoad(progress, name)
                 && nowMs - getCurrentAsOfMs(progress, name, topic) >= getRetentionMs(progress, name, topic);
     }
 
     /** Returns {@code cause}, or the reason of the halt if it reports a gap of the table at or after {@code offset}. */
     public static PositionLostException explainGap(
             PositionLostException cause, TopicPartition partition, long offset, boolean isMaterialized) {
-        return String.valueOf(cause.getMessage()).contains(InputGaps.describeGap(partition))
+        return InputGaps.reportsGap(cause, partition)
                 ? new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + offset
                         + ". The task is more than delete.retention.ms behind, so its table can have deleted rows. "
                         + (isMaterialized ? RELOAD_ADVICE : InputGaps.CUSTOM_TABLE_ADVICE))
@@ -111,7 +123,10 @@ public final class TableFreshness {
             return;
         }
         long intervalMs = Math.max(MIN_RENEWAL_INTERVAL_MS, retentionMs / RENEWALS_PER_RETENTION);
-        if (brokerTime == null && context.clock().getMonotonicMs() >= lastRenewalMs + intervalMs) {
+        long nowMs = context.clock().getMonotonicMs();
+        if (brokerTime == null
+                && nowMs >= lastRenewalMs + (load.isFirstLoad() ? MIN_RENEWAL_INTERVAL_MS : intervalMs)) {
+            renewalStartMs = nowMs;
             brokerTime = context.queries().requestBrokerTimeMs();
         }
         if (brokerTime == null || !brokerTime.poll()) {
@@ -128,7 +143,8 @@ public final class TableFreshness {
             hasChanged = true;
             brokerTime = null;
             endOffset = null;
-            lastRenewalMs = context.clock().getMonotonicMs();
+            lastRenewalMs = nowMs;
+            load.recordEnd(nowMs - renewalStartMs <= intervalMs);
             requestRetentionChangeTime();
         }
     }
@@ -154,13 +170,18 @@ public final class TableFreshness {
                 configuredRetentionMs > retentionMs ? context.queries().requestBrokerTimeMs() : null;
     }
 
-    void recordReload(long startTimeMs) {
+    /** Follows a {@link TableReload} that began at {@code startTimeMs} of the brokers' clock and last saw {@code stableOffset}. */
+    void recordReload(long startTimeMs, long stableOffset) {
+        load.recordReload(stableOffset);
         currentAsOfMs = startTimeMs;
+        retentionMs = configuredRetentionMs;
+        brokerTime = null;
+        endOffset = null;
         areGapsAccepted = false;
     }
 
     boolean needsCheck() {
-        return !areGapsAccepted && retentionMs != Long.MAX_VALUE;
+        return !areGapsAccepted && !load.isReloadDue() && retentionMs != Long.MAX_VALUE;
     }
 
     boolean mayHaveMissedTombstone(long brokerTimeMs) {

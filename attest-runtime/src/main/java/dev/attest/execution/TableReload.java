@@ -14,15 +14,16 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs a materialized table whose gaps an operator has accepted: deletes each row that is the latest record of its key in
+ * Repairs a materialized table that can have missed a tombstone: deletes each row that is the latest record of its key in
  * none of the table's inputs, below their positions. Later records are processed afterwards, in their order.
  * It reads them once per {@link #MAX_KEY_BYTES} of keys, and processes no record again. Meanwhile
  * the task does nothing else. An interrupted reload starts again.
@@ -32,7 +33,8 @@ final class TableReload implements AutoCloseable {
     private static final long MAX_KEY_BYTES = 16 << 20;
     private static final int KEY_OVERHEAD_BYTES = 64;
 
-    private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
+    private final List<InputRunner<?, ?>> inputs;
+    private final long[] endOffsets;
     private final KeyValueSpec<?, ?> store;
     private final TaskScope scope;
     private final ExecutionContext context;
@@ -48,18 +50,15 @@ final class TableReload implements AutoCloseable {
     private FetchedRecords records = FetchedRecords.EMPTY;
     private int recordIndex;
     private long nextOffset;
-    private boolean isNeeded;
+    private boolean isComplete;
     private boolean hasWritten;
 
-    TableReload(KeyValueSpec<?, ?> store, TaskScope scope, ExecutionContext context) {
+    TableReload(KeyValueSpec<?, ?> store, List<InputRunner<?, ?>> inputs, TaskScope scope, ExecutionContext context) {
+        this.inputs = inputs;
+        endOffsets = new long[inputs.size()];
         this.store = store;
         this.scope = scope;
         this.context = context;
-    }
-
-    void addInput(InputRunner<?, ?> input) {
-        isNeeded |= isPending(context.progress(), input.getTopic());
-        inputs.add(input);
     }
 
     static boolean isPending(InputProgress progress, String topic) {
@@ -68,7 +67,7 @@ final class TableReload implements AutoCloseable {
     }
 
     boolean isComplete() {
-        return !isNeeded;
+        return isComplete;
     }
 
     /** Returns whether the latest slice needs a commit. */
@@ -76,20 +75,12 @@ final class TableReload implements AutoCloseable {
         return hasWritten;
     }
 
-    /** Returns {@code progress} without the request for this reload. */
-    InputProgress removeRequest(InputProgress progress) {
-        InputProgress result = progress;
-        for (InputRunner<?, ?> input : inputs) {
-            result = InputGaps.limitGaps(result, input.getTopic(), 0);
-        }
-        return result;
-    }
-
     /** Returns whether it did any work. */
     boolean runSlice() {
         if (startTime == null) {
             // A reader has one cursor per partition.
             inputs.forEach(input -> input.getQueue().suspendFetches());
+            inputs.forEach(InputRunner::discardPreparedRecords);
             startTime = context.queries().requestBrokerTimeMs();
         }
         if (!startTime.poll()) {
@@ -114,9 +105,12 @@ final class TableReload implements AutoCloseable {
             keyBytes = 0;
             inputIndex = 0;
         } else {
-            long startTimeMs = startTime.getResult();
-            inputs.forEach(input -> input.getQueue().resumeFetches(startTimeMs));
-            isNeeded = false;
+            for (int index = 0; index < inputs.size(); index++) {
+                InputQueue queue = inputs.get(index).getQueue();
+                queue.getFreshness().recordReload(startTime.getResult(), endOffsets[index]);
+                queue.resumeFetches();
+            }
+            isComplete = true;
         }
         return true;
     }
@@ -137,12 +131,12 @@ final class TableReload implements AutoCloseable {
                     recordIndex++) {
                 byte[] key = records.getOffset(recordIndex) < endOffset ? findStoredKey(input.getBinding()) : null;
                 if (key != null) {
-                    keys.replace(key, records.getValueLength(recordIndex) != FetchedRecords.NULL_LENGTH);
+                    keys.computeIfPresent(key, (stored, previous) -> mayBeRow(stored, input.getBinding()));
                 }
             }
         } else if (cursor.getEndOffset() >= 0 && nextOffset >= Math.min(endOffset, cursor.getEndOffset())) {
             keys.values().removeIf(Boolean::booleanValue);
-            inputIndex++;
+            endOffsets[inputIndex++] = cursor.getEndOffset();
             close();
         } else {
             Cursor.Batch batch = cursor.poll();
@@ -158,20 +152,54 @@ final class TableReload implements AutoCloseable {
 
     /** Returns the current record's key as the store encodes it, or null if the record is bad and so has no row. */
     private <K, V> byte @Nullable [] findStoredKey(Application.InputBinding<K, V> binding) {
-        String topic = records.getPartition().topic();
         KeyValueSpec<K, V> table = Objects.requireNonNull(binding.findMaterializedStore());
         byte[] bytes = records.copyKey(recordIndex);
+        return bytes == null
+                ? null
+                : callSerdes(() -> scope.getStores()
+                        .bind(table, table.keySerde())
+                        .encode(Objects.requireNonNull(
+                                deserialize(binding.topic().keySerde(), bytes))));
+    }
+
+    /**
+     * Returns whether the stored value of {@code key} can be that of the current record. Another value is from another
+     * input, whose record compaction has removed. A bad record, or a serializer whose output varies, proves nothing.
+     */
+    private <K, V> boolean mayBeRow(byte[] key, Application.InputBinding<K, V> binding) {
+        byte[] bytes = records.copyValue(recordIndex);
+        if (bytes == null || inputs.size() == 1) {
+            return bytes != null;
+        }
+        KeyValueSpec<K, V> table = Objects.requireNonNull(binding.findMaterializedStore());
+        byte[] stored = Objects.requireNonNull(
+                context.state().getKeyValueStore(StoreLayout.getName(store)).get(key));
+        Boolean differs = callSerdes(() -> {
+            StoreCodec<V> values = scope.getStores().bind(table, table.valueSerde());
+            V value = deserialize(binding.topic().valueSerde(), bytes);
+            if (value == null) {
+                return true;
+            }
+            byte[] expected = values.encode(value);
+            // The Serde can have changed its format since the row was written.
+            byte[] actual =
+                    values.encode(values.decode(table.timeToLive() == null ? stored : TimePrefix.getPayload(stored)));
+            return !Arrays.equals(expected, actual)
+                    && Arrays.equals(expected, values.encode(values.decode(expected.clone())));
+        });
+        return differs == null || !differs;
+    }
+
+    private <T> @Nullable T deserialize(Serde<T> serde, byte[] bytes) {
+        return serde.deserializer()
+                .deserialize(records.getPartition().topic(), records.readHeaders(recordIndex), bytes);
+    }
+
+    /** Returns the result of {@code call}, or null if the current record is bad. */
+    private <T> @Nullable T callSerdes(Supplier<T> call) {
+        String topic = records.getPartition().topic();
         try {
-            return bytes == null
-                    ? null
-                    : scope.callReadOnly(
-                            () -> scope.getStores()
-                                    .bind(table, table.keySerde())
-                                    .encode(binding.topic()
-                                            .keySerde()
-                                            .deserializer()
-                                            .deserialize(topic, records.readHeaders(recordIndex), bytes)),
-                            () -> "a key Serde of topic " + topic);
+            return scope.callReadOnly(call, () -> "a Serde of topic " + topic);
         } catch (ProcessingException e) {
             RecordId record = new RecordId(topic, scope.getPartition(), records.getOffset(recordIndex));
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);

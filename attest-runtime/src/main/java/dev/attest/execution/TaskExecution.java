@@ -2,7 +2,6 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
-import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
@@ -43,7 +42,7 @@ final class TaskExecution implements Execution {
     private final Clock clock;
     private final TaskScope scope;
     private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
-    private final List<TableReload> reloads = new ArrayList<>();
+    private final TableGate tables;
     private final List<MergeGroup> groups;
     private final LogQueries queries;
     private final @Nullable IdleTime idleTime;
@@ -75,7 +74,6 @@ final class TaskExecution implements Execution {
                 ? null
                 : new DeadLetters(
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
-        SortedMap<String, TableReload> reloadsByStore = new TreeMap<>();
         boolean isOrdered = definitions.contains(StageBuffer.DEFINITION);
         int mergedCount = 0;
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
@@ -90,15 +88,8 @@ final class TaskExecution implements Execution {
                     new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());
             InputRunner<?, ?> input = new InputRunner<>(binding, topic, queue, checks, scope, deadLetters);
             inputs.add(input);
-            KeyValueSpec<?, ?> table = binding.findMaterializedStore();
-            if (table != null) {
-                reloadsByStore
-                        .computeIfAbsent(table.name(), name -> new TableReload(table, scope, context))
-                        .addInput(input);
-            }
         }
-        reloads.addAll(reloadsByStore.values());
-        reloads.removeIf(TableReload::isComplete);
+        tables = new TableGate(inputs, isOrdered, scope, context);
         stageOrder = isOrdered ? new StageOrder(application, inputs, scope, context) : null;
         groups = stageOrder == null ? MergeGroup.createGroups(inputs) : stageOrder.listGroups();
         runners.addAll(inputs);
@@ -126,12 +117,12 @@ final class TaskExecution implements Execution {
 
         if (scheduler == null) {
             checkBuffersAreRead();
-            scheduler = new Scheduler(application, scope);
+            scheduler = new Scheduler(application, scope, tables);
         }
         scope.getAccess().enter();
         try {
-            if (!reloads.isEmpty()) {
-                return reloadTable();
+            if (tables.pollReload()) {
+                return tables.runSlice();
             }
             StatePartitionCheck partitionCheck = scope.findPartitionCheck();
             boolean hasWorked = partitionCheck != null && partitionCheck.scanSlice();
@@ -206,8 +197,9 @@ final class TaskExecution implements Execution {
 
     @Override
     public @Nullable Stall findInputStall(long nowMs) {
-        if (!reloads.isEmpty()) {
-            return new Stall(Stall.Cause.RESTORING, "a table is being compared with its topics", 0);
+        Stall reload = tables.findStall(nowMs);
+        if (reload != null) {
+            return reload;
         }
         Stall longest = null;
         for (InputRunner<?, ?> input : inputs) {
@@ -246,7 +238,7 @@ final class TaskExecution implements Execution {
         for (InputRunner<?, ?> input : inputs) {
             hasUndrainedWork |= input.getQueue().hasMovedSinceMark();
         }
-        return hasUndrainedWork;
+        return hasUndrainedWork || tables.hasWritten();
     }
 
     @Override
@@ -256,7 +248,7 @@ final class TaskExecution implements Execution {
 
     @Override
     public Staged drain() {
-        drainedProgress = getProgress();
+        drainedProgress = tables.saveAttributes(getProgress());
         hasUndrainedWork = false;
         inputs.forEach(input -> input.getQueue().markPosition());
         return new Staged(scope.getOutputs().drainRecords(), drainedProgress);
@@ -288,7 +280,7 @@ final class TaskExecution implements Execution {
 
     @Override
     public void close() {
-        reloads.forEach(TableReload::close);
+        tables.close();
         inputs.forEach(input -> input.getQueue().close());
     }
 
@@ -303,17 +295,6 @@ final class TaskExecution implements Execution {
                 throw new ProcessingException(reason, new IllegalStateException(reason));
             }
         }
-    }
-
-    private boolean reloadTable() {
-        TableReload reload = reloads.get(0);
-        boolean hasWorked = reload.runSlice();
-        hasUndrainedWork |= reload.hasWritten();
-        if (reload.isComplete()) {
-            drainedProgress = reload.removeRequest(drainedProgress);
-            reloads.remove(0);
-        }
-        return hasWorked;
     }
 
     private boolean advanceIdleTime(Scheduler dueWork) {
@@ -387,6 +368,7 @@ final class TaskExecution implements Execution {
 
     /** Processes the input's first record, or first what its timestamp makes due. Returns the units of work done. */
     private long processRecord(InputRunner<?, ?> input, Scheduler dueWork) {
+        tables.admitRecord(input);
         InputQueue queue = input.getQueue();
         long offset = queue.getFirstOffset();
 

@@ -107,8 +107,15 @@ public final class MoveInput {
                     throw new IllegalStateException(
                             "the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
                 }
-                if (halt.reason().contains(TableFreshness.RELOAD_ADVICE) && !policy.maySkip()) {
-                    checkNoBacklog(log, plan.getProgress(), input);
+                boolean isIncomplete = halt.reason().contains(TableFreshness.INCOMPLETE_ADVICE);
+                if (isIncomplete && !policy.maySkip()) {
+                    throw new IllegalStateException("task " + partition + " stays halted: " + halt.reason());
+                }
+                if (isIncomplete || halt.reason().contains(TableFreshness.RELOAD_ADVICE)) {
+                    if (!policy.maySkip()) {
+                        checkNoBacklog(log, plan.getProgress(), input);
+                    }
+                    plan.setIncompleteTableAccepted(topic, policy.maySkip());
                 }
                 plan.acceptGaps(topic, InputProbe.getOffsets(log, input).end());
             }

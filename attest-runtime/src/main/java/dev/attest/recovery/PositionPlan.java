@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
+import dev.attest.execution.TableLoad;
 import dev.attest.log.InputGaps;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
@@ -110,6 +111,10 @@ final class PositionPlan {
 
     void acceptGaps(String topic, long endOffset) {
         progress = InputGaps.acceptGaps(progress, topic, endOffset);
+    }
+
+    void setIncompleteTableAccepted(String topic, boolean isAccepted) {
+        progress = TableLoad.setAccepted(progress, topic, isAccepted);
     }
 
     /** Compares the results with the state, unless a move has done so. */

@@ -8,10 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputMode;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
+import dev.attest.api.TaskContext;
+import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
+import dev.attest.api.TransientException;
 import dev.attest.control.ControlRecord;
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.log.Topics;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.ResultPolicy;
@@ -22,6 +29,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
@@ -292,6 +302,198 @@ class ExpiredTombstoneTest {
         assertThat(deployment.readValues("more-rows", 0)).as("dead letters").hasSize(1);
     }
 
+    @Test
+    void reloadDeletesARowOfWhichAnotherTopicHasAnOlderValue() {
+        deployment.sendToAll("more-rows", "older", 0);
+        deployment.deploy(JOIN, 0);
+        writeRow("key-0", "newer");
+        deployment.settle();
+        deployment.killWorker(0);
+        writeRow("key-0", null);
+        deleteAndCompact(2 * RETENTION_MS);
+
+        assertThat(joinBacklogAfterReload()).containsExactly("[kept=1, new=2]", "[kept=1, new=2]");
+    }
+
+    @Test
+    void recordThatArrivesBeforeResumeJoinsNoPartialTable() {
+        haltAtOverwrittenRow(JOIN);
+        moveInput(ResultPolicy.EXACT);
+        deployment.sendToAll("input", "", 1);
+        resumeTask();
+        deployment.scheduler.runFor(60_000);
+        deployment.deploy(JOIN, 0);
+
+        assertThat(deployment.readValues("output", 0)).isEmpty();
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("input-0", "--skip-results");
+
+        acceptGapsWithBacklog();
+        deployment.scheduler.runFor(60_000);
+        assertThat(deployment.readValues("output", 0)).containsExactly("[new=2]");
+    }
+
+    @Test
+    void recordThatFollowsTheCatchUpCausesNoHalt() {
+        haltAtOverwrittenRow(JOIN);
+        moveInput(ResultPolicy.EXACT);
+        deployment.sendToAll("input", "", 11);
+        resumeTask();
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(deployment.readValues("output", 0)).containsExactly("[kept=2, new=2]");
+    }
+
+    @Test
+    void unmergedRecordWaitsForTheCatchUp() {
+        haltAtOverwrittenRow(createTableBuilder()
+                .addInput(INPUT, InputMode.UNMERGED, task -> record -> emitRows(task))
+                .build());
+        moveInput(ResultPolicy.EXACT);
+        for (int index = 0; index < 2_000; index++) {
+            writeRow("new", "2");
+        }
+        writeRow("kept", "3");
+        compactRows();
+        for (int index = 0; index < 2_000; index++) {
+            writeRow("new", "2");
+        }
+        writeRow("kept", "4");
+        deployment.sendToAll("input", "", 1);
+        resumeTask();
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(deployment.readValues("output", 0)).containsExactly("[kept=4, new=2]");
+    }
+
+    @Test
+    void timerDuringTheCatchUpReadsNoPartialTable() {
+        var timers = TimerSpec.of("timers", Serdes.String());
+        deployment.sendToAll("input", "", 1);
+        haltAtOverwrittenRow(createTableBuilder()
+                .addInput(INPUT, task -> record -> task.getTimers(timers).schedule("key", 5))
+                .addTimers(timers, task -> (key, timeMs) -> emitRows(task))
+                .build());
+        acceptGaps(ResultPolicy.EXACT);
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(deployment.readValues("output", 0)).isEmpty();
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("timer", "--skip-results");
+        assertThatThrownBy(() -> acceptGaps(ResultPolicy.EXACT)).hasMessageContaining("--skip-results");
+
+        acceptGaps(new ResultPolicy(false, true, false));
+        deployment.scheduler.runFor(60_000);
+        assertThat(deployment.readValues("output", 0)).containsExactly("[new=2]");
+    }
+
+    @Test
+    void stageRecordOfAnotherTaskJoinsNoPartialVersion() {
+        Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+        deployment.cluster.createTopics(
+                new Topics(
+                        TestDriver.APPLICATION_ID,
+                        List.of(),
+                        List.of(stage.resolveName(TestDriver.APPLICATION_ID)),
+                        List.of()),
+                Deployment.TASK_COUNT,
+                1 << 20);
+        String key = Stream.iterate(0, number -> number + 1)
+                .map(number -> "key-" + number)
+                .filter(candidate -> Partitioner.MURMUR2.selectPartition(
+                                candidate.getBytes(StandardCharsets.UTF_8), Deployment.TASK_COUNT)
+                        == 0)
+                .findFirst()
+                .orElseThrow();
+        haltAtOverwrittenRow(createTableBuilder()
+                .addTimers(TimerSpec.of("unused", Serdes.String()), task -> (timerKey, timeMs) -> {})
+                .addInput(
+                        INPUT,
+                        InputMode.MERGED,
+                        task -> record -> task.getOutput(stage).emit(key, ""))
+                .addRepartition(stage, task -> record -> emitRows(task))
+                .build());
+        moveInput(ResultPolicy.EXACT);
+        deployment.cluster.append(new ProducerRecord<>("input", 1, 1L, new byte[1], new byte[1]));
+        resumeTask();
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(deployment.readValues("output", 0)).isEmpty();
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("stage-0", "--skip-results");
+    }
+
+    @Test
+    void queryDuringTheCatchUpIsRefused() {
+        AtomicBoolean isAvailable = new AtomicBoolean();
+        var values = Serdes.serdeFrom(Serdes.String().serializer(), (topic, bytes) -> {
+            if (bytes[0] == '2' && !isAvailable.get()) {
+                throw new TransientException("the schema registry is unavailable");
+            }
+            return new String(bytes, StandardCharsets.UTF_8);
+        });
+        Application application = Application.builder()
+                .addStore(TABLE)
+                .addInput(Topic.of("rows", Serdes.String(), values), Processors.materialize(TABLE))
+                .build();
+        haltAtOverwrittenRow(application);
+        acceptGaps(ResultPolicy.EXACT);
+        deployment.scheduler.runFor(60_000);
+        deployment.restartWorker(0, application);
+        deployment.scheduler.runFor(3_000);
+
+        assertThat(readRow(application, "kept"))
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .withMessageContaining("is being loaded again");
+
+        isAvailable.set(true);
+        deployment.scheduler.runFor(120_000);
+        assertThat(readRow(application, "kept")).isCompletedWithValue("2");
+    }
+
+    private CompletableFuture<String> readRow(Application application, String key) {
+        var program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
+        CompletableFuture<String> value = deployment
+                .getWorker(0)
+                .readCommitted(
+                        0,
+                        (reader, commit) -> program.readCommittedState(
+                                reader,
+                                commit,
+                                state -> state.getKeyValueStore(TABLE).get(key)));
+        deployment.scheduler.runFor(500);
+        return value;
+    }
+
+    /** The row {@code kept} exists at all times, but its only retained record has timestamp 10. */
+    private void haltAtOverwrittenRow(Application application) {
+        deployment.deploy(application, 0);
+        deployment.killWorker(0);
+        deleteAndCompact(2 * RETENTION_MS);
+        deployment.cluster.append(
+                new ProducerRecord<>("rows", 0, 10L, "kept".getBytes(StandardCharsets.UTF_8), new byte[] {'2'}));
+        deployment.cluster.append(
+                new ProducerRecord<>("rows", 0, 10L, "other".getBytes(StandardCharsets.UTF_8), (byte[]) null));
+        compactRows();
+        deployment.deploy(application, 0);
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("delete.retention.ms");
+    }
+
+    private void compactRows() {
+        SimulatedPartition rows = deployment.cluster.getPartition(new TopicPartition("rows", 0));
+        rows.compact(rows.getOffsets().end(), RETENTION_MS);
+    }
+
+    private static ApplicationBuilder createTableBuilder() {
+        return Application.builder()
+                .addStore(TABLE)
+                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(TABLE));
+    }
+
+    private static void emitRows(TaskContext task) {
+        task.getOutput(OUTPUT)
+                .emit("", task.getKeyValueStore(TABLE).scan(null, null).toList().toString());
+    }
+
     private List<String> joinBacklogAfterReload() {
         deployment.deploy(JOIN, 0);
         assertHalt();
@@ -332,8 +534,18 @@ class ExpiredTombstoneTest {
     }
 
     private void acceptGaps(ResultPolicy policy) {
+        moveInput(policy);
+        resumeTask();
+    }
+
+    private void moveInput(ResultPolicy policy) {
         try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
             MoveInput.movePositions(log, List.of(0), Map.of(), false, policy);
+        }
+    }
+
+    private void resumeTask() {
+        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
             Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
         }
     }
@@ -343,10 +555,9 @@ class ExpiredTombstoneTest {
         writeRow("new", "1");
         writeRow("new", "2");
         deployment.scheduler.runFor(delayMs);
-        SimulatedPartition rows = deployment.cluster.getPartition(new TopicPartition("rows", 0));
-        rows.compact(rows.getOffsets().end(), RETENTION_MS);
+        compactRows();
         writeRow("new", "2");
-        rows.compact(rows.getOffsets().end(), RETENTION_MS);
+        compactRows();
     }
 
     private List<String> joinRecord() {
