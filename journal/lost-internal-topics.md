@@ -15,6 +15,21 @@
 
 **Cost.** A first start waits for the group's coordinator. After a reset, a forgotten state directory on the first worker halts all tasks instead of its own.
 
-**Limit.** With the group gone too and an empty disk, Kafka looks as it does after `attest reset`, whose outputs also hold earlier results. A new reset could leave a mark, but those of 0.1.0 and 0.2.0 have left none, so a halt would meet healthy applications. `LostTopicsTest` shows the repetition.
+## The consumer group is lost too
 
-Transactional IDs, producer state and output records do not separate the two histories: a reset of stopped workers only deletes the group and the internal topics, which is the loss itself. An application that ran at feature level 3 could leave a mark outside them, for `reset` to supersede. That was not tried; an older release's `reset` would leave the mark.
+With an empty disk, Kafka then looked as it does after `attest reset`, and all results repeated.
+
+**Fix.** Workers at feature level 3 set a [state flag](../docs/formats.md#evidence-of-lost-commits) in the transaction coordinator, and `reset` clears it before it deletes anything. A set flag contradicts a first start, as the group's offsets do. The `reset` of 0.1.0 and of 0.2.0 cannot leave it set: each exits with 1 on an application at level 3, as a run of both showed. A worker's write cites the flag's producer epoch, so a delayed one cannot undo a reset.
+
+| Rejected evidence | Why |
+| --- | --- |
+| Results in the output | They remain after a reset, and another application can have written them |
+| The sessions' transactional IDs | They remain after a reset by an earlier release. A second ID that supersedes them could expire first |
+| The heartbeat topic | Its offsets also grow without a commit, and its records expire. Whoever deletes the other internal topics is likely to delete it too |
+| Other workers' disks | Their workers are not running, and only the lost control topic named them |
+
+**Tests.** `LostTopicsTest#workerWithAnEmptyDiskRepeatsNoResultAfterTheGroupIsLostToo`, `LostTopicsIT`, `StateFlagTest`, `LogContract#stateFlagHasTheLastWrittenValue`.
+
+**Cost.** One transactional ID for each application, and two requests per worker and hour. A first start and `reset` wait for that ID's coordinator, and `reset` needs the ACL Write on it. Deleting the topics by hand no longer resets an application.
+
+**Open.** No task waits for the flag's first write. It is absent below level 3, where an earlier release's `reset` is the same deletion as the loss, and after `transactional.id.expiration.ms` without a worker, when the coordinator has forgotten every ID in both histories. `LostTopicsTest` shows the repetition without the flag.

@@ -130,6 +130,17 @@ public interface Log extends AutoCloseable {
     /** Returns the consumer group's offsets of those {@code partitions} that have one. Concurrent calls are batched. */
     CompletableFuture<Map<TopicPartition, PublishedOffset>> fetchPublishedOffsets(List<TopicPartition> partitions);
 
+    /**
+     * Returns the state flag, which shows that the application has run since its last reset. It survives the deletion of the
+     * topics and of the consumer group, but expires like a transactional ID.
+     */
+    CompletableFuture<Boolean> fetchStateFlag();
+
+    /** Sets the state flag, and restarts its expiration time. */
+    CompletableFuture<Void> setStateFlag();
+
+    CompletableFuture<Void> clearStateFlag();
+
     /** Fetches once with {@code read_uncommitted}, from the batch that holds {@code offset}. Deleted offsets are skipped. */
     CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset);
 

@@ -57,6 +57,11 @@ public record Topics(
         return applicationId + "-" + producerId;
     }
 
+    /** Returns the transactional ID that stores the {@linkplain Log#fetchStateFlag state flag}. */
+    public String getStateFlagId() {
+        return applicationId + "-state-flag";
+    }
+
     /** Returns the session of {@code transactionalId}, if it belongs to this application. */
     public Optional<UUID> findSessionId(String transactionalId) {
         Matcher matcher = Pattern.compile(Pattern.quote(applicationId) + "-([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})")

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides why the control topic has no identity record. If the changelog has records, the control topic was lost, and
- * the claims with it. If it has none, but the consumer group or this worker's disk shows earlier commits, every task is
- * halted before the first identity record lets any worker run one.
+ * the claims with it. If it has none, but the consumer group, this worker's disk or the state flag shows an earlier run,
+ * every task is halted before the first identity record lets any worker run one.
  */
 public final class FirstStartCheck {
     /** The start of the reason of those halts. */
@@ -32,12 +32,15 @@ public final class FirstStartCheck {
         CONTROL_TOPIC_LOST
     }
 
+    private record Evidence(Map<TopicPartition, PublishedOffset> groupOffsets, boolean isStateFlagSet) {}
+
     private final ControlReader control;
     private final Reconciler reconciler;
     private final String groupId;
     private final List<Integer> localPartitions;
     private final List<Request<OffsetRange>> requests;
-    private final Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
+    private final Request<Evidence> evidence;
+    private final String stateFlagId;
     private boolean hasSeenChangelogRecords;
     private @Nullable String haltReason;
 
@@ -60,8 +63,11 @@ public final class FirstStartCheck {
         List<TopicPartition> inputs = topics.inputs().stream()
                 .flatMap(topic -> streamPartitions(topic, partitionCount))
                 .toList();
-        groupOffsets = new Request<>(
-                "read the offsets of consumer group " + groupId, scheduling, () -> log.fetchPublishedOffsets(inputs));
+        stateFlagId = topics.getStateFlagId();
+        evidence = new Request<>(
+                "read the offsets of consumer group " + groupId + " and the state flag",
+                scheduling,
+                () -> log.fetchPublishedOffsets(inputs).thenCombine(log.fetchStateFlag(), Evidence::new));
     }
 
     private static Stream<TopicPartition> streamPartitions(String topic, int partitionCount) {
@@ -82,20 +88,21 @@ public final class FirstStartCheck {
         hasSeenChangelogRecords =
                 requests.stream().anyMatch(request -> request.getResult().end() > 0);
         if (!hasSeenChangelogRecords) {
-            if (!groupOffsets.poll()) {
+            if (!evidence.poll()) {
                 return Result.PENDING;
             }
-            haltReason = findHaltReason(groupOffsets.getResult());
+            haltReason = findHaltReason(evidence.getResult());
             if (haltReason == null) {
                 return Result.FIRST_START;
             }
         }
-        // Another worker may have started meanwhile. Its identity record precedes its changelog records and offsets.
+        // Another worker may have started meanwhile. Its identity record precedes all of this evidence.
         control.requestEnd();
         return Result.PENDING;
     }
 
-    private @Nullable String findHaltReason(Map<TopicPartition, PublishedOffset> offsets) {
+    private @Nullable String findHaltReason(Evidence found) {
+        Map<TopicPartition, PublishedOffset> offsets = found.groupOffsets();
         if (PublishedCommit.streamCommits(offsets).findAny().isPresent()) {
             return HALT_REASON + "consumer group " + groupId + " has offsets of this application's commits. Since "
                     + RECOVERY_ADVICE;
@@ -106,6 +113,10 @@ public final class FirstStartCheck {
         }
         if (!localPartitions.isEmpty()) {
             return HALT_REASON + "a worker's state directory has a copy of task " + localPartitions.get(0) + ". If "
+                    + RECOVERY_ADVICE;
+        }
+        if (found.isStateFlagSet()) {
+            return HALT_REASON + "transactional ID " + stateFlagId + " shows that this application has run. If "
                     + RECOVERY_ADVICE;
         }
         // A worker with other evidence can have ended between its halts.

@@ -33,6 +33,7 @@ public final class LogMonitor implements AutoCloseable {
     private final Scheduling scheduling;
     private final long intervalMs;
     private final IdentityRegistration registration;
+    private final StateFlagWriter stateFlagWriter;
     private final AtomicLong requestedTicket = new AtomicLong(1);
     private volatile long checkedTicket;
     private volatile @Nullable LogDescription description;
@@ -64,6 +65,7 @@ public final class LogMonitor implements AutoCloseable {
         this.scheduling = scheduling;
         this.intervalMs = intervalMs;
         registration = new IdentityRegistration(log, program.getTopics(), control, scheduling, context);
+        stateFlagWriter = new StateFlagWriter(log, scheduling);
         lastCheckMs = scheduling.getNowMs();
     }
 
@@ -160,6 +162,9 @@ public final class LogMonitor implements AutoCloseable {
             registration.poll(actual);
             isRegistered = registration.isAdmitted();
             newFault = registration.getFault();
+            if (registration.getRegistered() != null && newFault == null) {
+                stateFlagWriter.poll(control.getFeatureLevel());
+            }
         }
         if (newFault == null && isStarted && !registration.isAdmitted()) {
             // A barrier that preceded the first identity record would look like a lost control topic.

@@ -17,7 +17,9 @@ import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -69,6 +71,7 @@ public final class ResetCommand implements Runnable {
             List<String> internalTopics = listInternalTopics(admin, config);
             checkSilentWorkers(admin, config);
             if (mode.isExecution) {
+                clearStateFlag(config);
                 deleteGroup(admin, applicationId);
                 // The control topic goes last: while it exists, a worker refuses to start on recreated topics.
                 internalTopics.forEach(topic -> ClusterAdmin.getResult(
@@ -152,6 +155,18 @@ public final class ResetCommand implements Runnable {
                     + ": name those that it manages after --managed-topics, or give that option without a value");
         }
         return List.of();
+    }
+
+    /** Precedes every deletion, because a start on empty topics halts while the flag is set. */
+    private static void clearStateFlag(AttestConfig config) {
+        try (Log log = KafkaLog.connect(config, config.getApplicationId())) {
+            log.clearStateFlag().join();
+        } catch (CompletionException e) {
+            throw new IllegalStateException(
+                    "application " + config.getApplicationId() + " is not reset: "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
+        }
     }
 
     private static void deleteGroup(Admin admin, String groupId) {

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
@@ -118,6 +119,21 @@ abstract class LogContract {
         fixture.waitUntil(() -> fetch.get().isDone()
                 && expected.equals(
                         fetch.getAndSet(log.fetchPublishedOffsets(inputs)).join()));
+    }
+
+    @Test
+    void stateFlagHasTheLastWrittenValue() {
+        assertThat(fixture.waitFor(log.fetchStateFlag())).isFalse();
+        for (int round = 0; round < 2; round++) {
+            fixture.waitFor(log.setStateFlag());
+            assertThat(fixture.waitFor(log.fetchStateFlag())).isTrue();
+
+            Stream.generate(log::setStateFlag).limit(4).toList().forEach(fixture::waitFor);
+            assertThat(fixture.waitFor(log.fetchStateFlag())).isTrue();
+
+            fixture.waitFor(log.clearStateFlag());
+            assertThat(fixture.waitFor(log.fetchStateFlag())).isFalse();
+        }
     }
 
     @Test

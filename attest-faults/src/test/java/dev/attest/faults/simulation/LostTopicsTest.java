@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlState;
@@ -58,15 +59,46 @@ class LostTopicsTest extends LoadedFleetTestBase {
         assertAllHalted("use another application.id");
     }
 
-    /** Kafka holds the same data after {@code attest reset}, which asks for the repetition. */
     @Test
-    @KnownBug("results after the loss of the group")
     void workerWithAnEmptyDiskRepeatsNoResultAfterTheGroupIsLostToo() {
         environment.cluster().getGroupOffsets().clear();
 
         startWorker(fleet.machines().get(2));
 
         assertThat(countResults()).as("results after the loss of the group").isEqualTo(resultCount);
+        assertAllHalted("shows that this application has run");
+        assertThatThrownBy(() ->
+                        runAction(machines.get(0), log -> Resume.clearHalts(log, List.of(0, 1), ResultPolicy.EXACT)))
+                .hasMessageContaining("--repeat-results");
+        reseedAndAssertExactResults();
+    }
+
+    @Test
+    void resumeSupersedesTheStateFlagIfResultsMayRepeat() {
+        environment.cluster().getGroupOffsets().clear();
+        Machine machine = fleet.machines().get(2);
+        startWorker(machine);
+        assertAllHalted("shows that this application has run");
+        killWorkers();
+
+        runAction(machine, log -> Resume.clearHalts(log, List.of(0, 1), RecoveryTestBase.REPEAT));
+        startWorker(machine);
+
+        assertThat(countResults()).isEqualTo(2 * resultCount);
+    }
+
+    /** Kafka holds the same data after {@code attest reset}, which asks for the repetition. */
+    @Test
+    @KnownBug("results after the expiration of the state flag")
+    void workerWithAnEmptyDiskRepeatsNoResultAfterTheStateFlagHasExpired() {
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().setStateFlag(false);
+
+        startWorker(fleet.machines().get(2));
+
+        assertThat(countResults())
+                .as("results after the expiration of the state flag")
+                .isEqualTo(resultCount);
     }
 
     @Test
@@ -105,11 +137,15 @@ class LostTopicsTest extends LoadedFleetTestBase {
         startWorker(fleet.machines().get(2));
         assertAllHalted("state directory has a copy of task");
 
+        reseedAndAssertExactResults();
+    }
+
+    private void reseedAndAssertExactResults() {
         killWorkers();
         machines.forEach(machine -> runAction(
                 machine, log -> Reseed.writeCopies(log, List.of(0, 1), StateDisk.DIRECTORY, ResultPolicy.EXACT)));
         machines.forEach(machine -> runAction(machine, RecoveryTestBase::setCopiesAside));
-        runAction(partial, log -> Resume.clearHalts(log, List.of(0, 1), ResultPolicy.EXACT));
+        runAction(machines.get(0), log -> Resume.clearHalts(log, List.of(0, 1), ResultPolicy.EXACT));
         producer.appendToAll();
         machines.forEach(this::startWorker);
 

@@ -78,6 +78,7 @@ public final class KafkaLog implements Log {
     private final OffsetPublisher offsetPublisher;
     private final ReceiptPublisher receiptPublisher;
     private final PublishedOffsetLookup publishedOffsets;
+    private final StateFlag stateFlag;
     private final ProducerQuota quota = new ProducerQuota();
     private final Map<String, Appender> appenders = new HashMap<>();
     private @Nullable RequestLoop appendLoop;
@@ -115,6 +116,8 @@ public final class KafkaLog implements Log {
         partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION, PARTITION_COUNT_CONNECTION);
         publishedOffsets = new PublishedOffsetLookup(requests, topics.applicationId());
         receiptPublisher = new ReceiptPublisher(requests, publishedOffsets, topics.applicationId());
+        stateFlag = new StateFlag(
+                requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.getStateFlagId());
         offsetPublisher = new OffsetPublisher(
                 requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
     }
@@ -399,6 +402,22 @@ public final class KafkaLog implements Log {
         return Futures.translateFailure(
                 "read the offsets of consumer group " + topics.applicationId(),
                 () -> publishedOffsets.fetchOffsets(partitions));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> fetchStateFlag() {
+        return Futures.translateFailure("describe transactional ID " + topics.getStateFlagId(), stateFlag::fetchValue);
+    }
+
+    @Override
+    public CompletableFuture<Void> setStateFlag() {
+        return Futures.translateFailure("initialize transactional ID " + topics.getStateFlagId(), stateFlag::setValue);
+    }
+
+    @Override
+    public CompletableFuture<Void> clearStateFlag() {
+        return Futures.translateFailure(
+                "initialize transactional ID " + topics.getStateFlagId(), stateFlag::clearValue);
     }
 
     @Override

@@ -58,6 +58,7 @@ public final class SimulatedCluster {
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
     private final Map<TopicPartition, PublishedOffset> groupOffsets = new HashMap<>();
+    private boolean isStateFlagSet;
     private long nextProducerId;
     private final SimulatedTransactionLog transactionLog = new SimulatedTransactionLog();
     private Listener listener = (sessionId, records) -> {};
@@ -171,6 +172,15 @@ public final class SimulatedCluster {
     /** Returns the mutable offsets of the application's consumer group. */
     public Map<TopicPartition, PublishedOffset> getGroupOffsets() {
         return groupOffsets;
+    }
+
+    public boolean isStateFlagSet() {
+        return isStateFlagSet;
+    }
+
+    /** A false {@code isSet} stands for a reset, or for the expiration of the flag's transactional ID. */
+    public void setStateFlag(boolean isSet) {
+        isStateFlagSet = isSet;
     }
 
     long allocateProducerId() {

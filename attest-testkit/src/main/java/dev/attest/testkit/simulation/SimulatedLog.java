@@ -230,6 +230,24 @@ public final class SimulatedLog implements Log {
         });
     }
 
+    /** The requests for the state flag have neither latency nor faults. */
+    @Override
+    public CompletableFuture<Boolean> fetchStateFlag() {
+        return CompletableFuture.completedFuture(cluster.isStateFlagSet());
+    }
+
+    @Override
+    public CompletableFuture<Void> setStateFlag() {
+        cluster.setStateFlag(true);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> clearStateFlag() {
+        cluster.setStateFlag(false);
+        return CompletableFuture.completedFuture(null);
+    }
+
     @Override
     public CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset) {
         return connection.call(

@@ -1,0 +1,98 @@
+package dev.attest.log.kafka;
+
+import dev.attest.log.kafka.protocol.CoordinatorRoute;
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+
+/**
+ * One bit outside the application's topics and consumer group, stored as the transaction timeout of a transactional ID that
+ * never begins a transaction. The coordinator deletes it {@code transactional.id.expiration.ms} after the last write.
+ */
+final class StateFlag {
+    private static final int CLEARED_TIMEOUT_MS = 1;
+    private static final int SET_TIMEOUT_MS = 2;
+
+    private final RequestLoop loop;
+    private final RequestLoop.Policy policy;
+    private final String transactionalId;
+    private final Route coordinator;
+
+    StateFlag(RequestLoop loop, RequestLoop.Policy policy, String transactionalId) {
+        this.loop = loop;
+        this.policy = policy;
+        this.transactionalId = transactionalId;
+        coordinator = new CoordinatorRoute(loop, CoordinatorType.TRANSACTION, transactionalId);
+    }
+
+    /** Gives false if the transactional ID does not exist, or if this client may not describe it. */
+    CompletableFuture<Boolean> fetchValue() {
+        return Futures.ignoreError(describeId(), TransactionalIdAuthorizationException.class)
+                .thenApply(state -> state.filter(StateFlag::isSet).isPresent());
+    }
+
+    /** The write cites the described producer epoch, so a delayed request cannot undo a later {@link #clearValue}. */
+    CompletableFuture<Void> setValue() {
+        return describeId()
+                .thenCompose(state -> state.errorCode() == Errors.NONE.code()
+                        ? CompletableFuture.completedFuture(state)
+                        : clearValue().thenCompose(unused -> describeId()))
+                .thenCompose(state -> {
+                    Errors.forCode(state.errorCode()).maybeThrow();
+                    return initializeId(new InitProducerIdRequestData()
+                            .setTransactionTimeoutMs(SET_TIMEOUT_MS)
+                            .setProducerId(state.producerId())
+                            .setProducerEpoch(state.producerEpoch()));
+                })
+                .exceptionallyCompose(this::acceptConcurrentWrite);
+    }
+
+    CompletableFuture<Void> clearValue() {
+        return initializeId(new InitProducerIdRequestData().setTransactionTimeoutMs(CLEARED_TIMEOUT_MS));
+    }
+
+    /** Succeeds if {@code failure} reports another client's write, and the flag is set after it. */
+    private CompletableFuture<Void> acceptConcurrentWrite(Throwable failure) {
+        return Futures.unwrapCause(failure) instanceof ProducerFencedException
+                ? describeId()
+                        .thenCompose(state -> isSet(state)
+                                ? CompletableFuture.completedFuture(null)
+                                : CompletableFuture.failedFuture(failure))
+                : CompletableFuture.failedFuture(failure);
+    }
+
+    private static boolean isSet(TransactionState state) {
+        return state.transactionTimeoutMs() == SET_TIMEOUT_MS;
+    }
+
+    private CompletableFuture<Void> initializeId(InitProducerIdRequestData request) {
+        return loop.execute(
+                coordinator, policy, new InitProducerIdRequest.Builder(request.setTransactionalId(transactionalId)));
+    }
+
+    /** The result has no error other than {@code TRANSACTIONAL_ID_NOT_FOUND}. */
+    private CompletableFuture<TransactionState> describeId() {
+        var request = new DescribeTransactionsRequestData().setTransactionalIds(List.of(transactionalId));
+        return loop.call(coordinator, policy, new DescribeTransactionsRequest.Builder(request), response -> {
+            TransactionState state = ((DescribeTransactionsResponse) response)
+                    .data()
+                    .transactionStates()
+                    .get(0);
+            if (state.errorCode() != Errors.TRANSACTIONAL_ID_NOT_FOUND.code()) {
+                Errors.forCode(state.errorCode()).maybeThrow();
+            }
+            return state;
+        });
+    }
+}
