@@ -146,11 +146,20 @@ skip_aborted:
 #ifdef CHECK_LAST_TRANSACTION_ONLY
     goto verify
 #else
+#ifdef RECORD_CONFLICT_BEFORE_SEARCH_END
+    if :: transaction_count < MAX_TRANSACTIONS -> begin_transaction(0, 0); index = 0; goto write :: skip fi;
+#endif
     goto search
 #endif
   }
 #endif
 verify:
+  atomic {  /* A repair without records follows opposite markers in the changelog. This permits one after every search. */
+    if
+    :: transaction_count < MAX_TRANSACTIONS -> begin_transaction(0, 0); index = 0; goto write
+    :: skip
+    fi
+  }
   atomic {
     for (index : 0 .. transaction_count - 1) {
       if :: CURRENT.content & CURRENT.committed & CHANGELOG -> position = CURRENT.input :: else fi

@@ -33,6 +33,9 @@ final class MarkerComparison {
     private final List<PackedRecords> abortedOutputs = new ArrayList<>();
     private final List<ProducerRecord<byte[], byte[]>> abortedParts = new ArrayList<>();
     private final List<String> losses = new ArrayList<>();
+    /** Those {@link #losses} for whose records no marker was found. */
+    private final List<String> unknownOutcomes = new ArrayList<>();
+
     private final Queue<UnindexedRangeSearch> rangeSearches = new ArrayDeque<>();
     private @Nullable Request<LogDescription> outputTopics;
     private @Nullable TransactionScan outputScan;
@@ -111,7 +114,7 @@ final class MarkerComparison {
             outputs.exclusive()
                     .forEach(topic -> rangeSearches.add(new UnindexedRangeSearch(changelog, topic, transaction)));
             if (!outputs.shared().isEmpty()) {
-                losses.add("or never had the output index for any records in " + outputs.shared());
+                addUnknownOutcome("or never had the output index for any records in " + outputs.shared());
             }
         }
         transactions.add(transaction);
@@ -126,7 +129,7 @@ final class MarkerComparison {
         String unknownOutcome = "the outcome of " + range.recordCount() + " record(s) in " + partition;
         LogDescription.Topic topic = description.topics().get(partition.topic());
         if (topic == null || topic.getPartitionCount() <= partition.partition()) {
-            losses.add(unknownOutcome);
+            addUnknownOutcome(unknownOutcome);
             return true;
         }
         TransactionScan scan = outputScan != null ? outputScan : new TransactionScan(changelog, transaction, range);
@@ -141,7 +144,9 @@ final class MarkerComparison {
             outputOffsets = outputOffsets.withOffset(topic.id(), Math.max(offset, scan.getRecordEndOffset()));
         }
         int missingCount = range.recordCount() - scan.getRecords().size();
-        if (!scan.isCertain()) {
+        if (!scan.hasMarker(BatchHeader.Kind.COMMIT) && !scan.hasMarker(BatchHeader.Kind.ABORT)) {
+            addUnknownOutcome(unknownOutcome);
+        } else if (!scan.isCertain()) {
             losses.add(unknownOutcome);
         } else if (scan.hasMarker(BatchHeader.Kind.ABORT)) {
             abortedOutputs.add(scan.getRecords());
@@ -150,6 +155,11 @@ final class MarkerComparison {
             }
         }
         return true;
+    }
+
+    private void addUnknownOutcome(String loss) {
+        losses.add(loss);
+        unknownOutcomes.add(loss);
     }
 
     private void recordMarker(TopicPartition partition, TransactionScan scan) {
@@ -175,6 +185,28 @@ final class MarkerComparison {
                         + " and aborted in " + abortedPartitions,
                 losses,
                 /* receiptOrigin= */ null);
+    }
+
+    /**
+     * Returns the finding for a transaction that has two opposite markers in the changelog, if {@link #getTear} is null. Its
+     * repair commits only an output index, so that no later check needs the outputs' markers.
+     */
+    Tear createConflictFinding() {
+        return new Tear(
+                changelog.partition(),
+                List.copyOf(transactions),
+                new PackedRecords(),
+                List.of(),
+                "the transaction of " + transaction + " has opposite markers in " + changelog.partition()
+                        + (changelogScan.hasMarker(BatchHeader.Kind.COMMIT)
+                                ? ", where it has committed"
+                                : ", where it has aborted"),
+                unknownOutcomes,
+                /* receiptOrigin= */ null);
+    }
+
+    TransactionId getTransaction() {
+        return transaction;
     }
 
     String describePosition() {

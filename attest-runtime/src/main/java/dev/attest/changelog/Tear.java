@@ -5,13 +5,14 @@ import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
 import dev.attest.log.WriteReceipt;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One task's share of a transaction that has committed in some of the task's partitions and aborted in others. Committing
- * {@code outputs} and {@code parts} repairs it.
+ * {@code outputs} and {@code parts} repairs it. Both are empty if only two opposite markers in the changelog show a conflict.
  *
  * @param transactions the torn transaction, after any that it was to repair
  * @param outputs the aborted output records that their partitions still hold
@@ -34,6 +35,18 @@ public record Tear(
 
     public Tear withReceiptOrigin(WriteReceipt.Origin origin) {
         return new Tear(changelog, transactions, outputs, parts, description, losses, origin);
+    }
+
+    /** Returns this tear with the losses of {@code other} too, whose transaction its repair also supersedes. */
+    Tear addLosses(Tear other) {
+        return new Tear(
+                changelog,
+                transactions,
+                outputs,
+                parts,
+                description,
+                Stream.concat(losses.stream(), other.losses.stream()).toList(),
+                receiptOrigin);
     }
 
     /** Throws a {@link LogDamageException} unless a repair gives every result exactly once. */

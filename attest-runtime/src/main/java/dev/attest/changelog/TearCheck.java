@@ -6,13 +6,17 @@ import dev.attest.log.BatchPage;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
 import dev.attest.store.CommitRecordDecoder;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,15 @@ public final class TearCheck {
     private record Candidate(
             TransactionId id, BatchHeader firstBatch, Supplier<List<ConsumerRecord<byte[], byte[]>>> lastBatch) {}
 
+    private record Decision(TransactionId transaction, BatchHeader firstMarker) {
+        /** The abort of the producer's next transaction has a higher producer epoch than {@code firstMarker}. */
+        boolean isContradictedBy(BatchHeader marker) {
+            return marker.producerEpoch() == firstMarker.producerEpoch()
+                    && marker.coordinatorEpoch() > firstMarker.coordinatorEpoch()
+                    && marker.kind() != firstMarker.kind();
+        }
+    }
+
     private final ChangelogAccess changelog;
 
     private final long barrierOffset;
@@ -34,6 +47,15 @@ public final class TearCheck {
 
     /** The transactions that can be torn, by their first offset. */
     private final NavigableMap<Long, TransactionId> suspects = new TreeMap<>();
+
+    /** The last suspect of each producer ID since the last barrier. That barrier's writer has checked the earlier ones. */
+    private final Map<Long, Decision> decisionsByProducerId = new HashMap<>();
+
+    /** The suspects for which the changelog has a commit marker and an abort marker. */
+    private final Set<TransactionId> conflicts = new HashSet<>();
+
+    /** The findings for those {@link #conflicts} whose first markers do not disagree, from the last one on. */
+    private final List<Tear> conflictFindings = new ArrayList<>();
 
     /** The first offset of the last committed transaction. Markers of different producers can arrive in any order. */
     private long lastCommittedOffset;
@@ -75,6 +97,9 @@ public final class TearCheck {
                 return false;
             }
             tear = comparison.getTear();
+            if (tear == null && conflicts.contains(comparison.getTransaction())) {
+                conflictFindings.add(comparison.createConflictFinding());
+            }
             comparison = null;
             suspects.pollLastEntry();
         }
@@ -83,7 +108,10 @@ public final class TearCheck {
 
     /** Returns the finding, or null, after {@link #poll} has returned true. */
     public @Nullable Tear getTear() {
-        return tear;
+        // The repair of a conflict alone commits no record, and would hide the tear of an earlier transaction.
+        return Stream.concat(Stream.ofNullable(tear), conflictFindings.stream())
+                .reduce(Tear::addLosses)
+                .orElse(null);
     }
 
     /** Returns what the check reads next. It changes while the check advances. */
@@ -111,7 +139,14 @@ public final class TearCheck {
         if (batch.isMarker() && open != null) {
             candidatesByProducerId.remove(batch.producerId());
             readMarker(open, batch);
-        } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL && batch.baseOffset() < barrierOffset) {
+        } else if (batch.isMarker()) {
+            Decision decision = decisionsByProducerId.get(batch.producerId());
+            if (decision != null && decision.isContradictedBy(batch)) {
+                conflicts.add(decision.transaction());
+            }
+        } else if (batch.kind() == BatchHeader.Kind.PLAIN) {
+            decisionsByProducerId.clear();
+        } else if (batch.baseOffset() < barrierOffset) {
             BatchHeader firstBatch = open == null ? batch : open.firstBatch();
             candidatesByProducerId.put(
                     batch.producerId(),
@@ -143,6 +178,7 @@ public final class TearCheck {
                         && (marker.coordinatorEpoch() != index.coordinatorEpoch()
                                 || marker.producerEpoch() != candidate.id().producerEpoch() + 1))) {
             suspects.put(firstOffset, candidate.id());
+            decisionsByProducerId.put(marker.producerId(), new Decision(candidate.id(), marker));
         }
     }
 

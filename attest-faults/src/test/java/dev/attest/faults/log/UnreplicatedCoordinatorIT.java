@@ -296,6 +296,31 @@ class UnreplicatedCoordinatorIT {
         assertThat(findTear()).isNull();
     }
 
+    @Test
+    void oppositeMarkersInTheChangelogOutlastTheRecordsOfTheOutput() {
+        TopicPartition output = fixture.getOutput(0);
+        TopicPartition changelog = fixture.getChangelog(0);
+        ProxyRule heldCommit = holdCommitRequest(() -> writer.commit(
+                List.of(createRecord(output, "2")),
+                List.of(createRecord(changelog, "2")),
+                List.of(new TaskOutputs(changelog, Map.of(output, 1), List.of(), null))));
+        loseDecisionAfterChangelogMarker(heldCommit::close, writer::close);
+        // The coordinator aborts in the same way at the transaction timeout.
+        getResult(admin.fenceProducers(List.of(fixture.topics.getTransactionalId(sessionId)))
+                .all());
+        assertThat(fixture.readThroughBarrier(log, output)).containsExactly("1");
+        fixture.waitFor(log.deleteRecords(output, fixture.waitFor(log.getHighWatermark(output))));
+
+        Tear tear = findTear();
+
+        assertThat(tear).isNotNull();
+        assertThatThrownBy(tear::requireExactRepair)
+                .hasMessageContainingAll("has opposite markers", "the outcome of 1 record(s) in " + output);
+        fixture.waitFor(fixture.waitFor(log.openWriter(UUID.randomUUID()))
+                .commit(tear.outputs(), tear.parts(), List.of(tear.describeOutputs())));
+        assertThat(findTear()).isNull();
+    }
+
     private Tear findTear() {
         TopicPartition changelog = fixture.getChangelog(0);
         BlockingScheduling scheduling = new BlockingScheduling();

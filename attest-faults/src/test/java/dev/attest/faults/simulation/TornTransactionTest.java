@@ -216,7 +216,62 @@ class TornTransactionTest extends LoadedFleetTestBase {
         }
     }
 
-    /** The task cannot tell this transaction from one that has aborted everywhere. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oppositeMarkersInTheChangelogHaltTheTaskAfterTheOutputHasExpired(boolean isChangelogAborted) {
+        startWorkers(1, 0, taskCount, 10_000);
+        stopWorkerAtConflict(isChangelogAborted, partition -> isChangelog(partition) == isChangelogAborted);
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+
+        restartWorker();
+        runAction(TornTransactionTest::resumeTask);
+        runFor(RECOVERY_DURATION_MS);
+
+        assertThat(fleet.listCopies(0)).singleElement().satisfies(copy -> {
+            assertThat(copy.phase()).isEqualTo(PhaseName.HALTED);
+            assertThat(copy.verdict().reason())
+                    .contains("has opposite markers", getOutput().getName().toString(), "complete-transaction");
+        });
+        assertThat(listResults(0)).isEmpty();
+
+        runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
+        runAction(TornTransactionTest::resumeTask);
+        runFor(RECOVERY_DURATION_MS);
+
+        List<Long> results = listResults(0);
+        assertThat(results).isNotEmpty();
+        assertThat(listInputs(0)).endsWith(results.toArray(Long[]::new));
+    }
+
+    @Test
+    void verifiedTransactionWithOppositeMarkersHaltsNoIdleTaskAfterTheOutputHasExpired() {
+        startWorkers(1, 0, taskCount, 10_000);
+        producer.stop();
+        runFor(2_000);
+        scheduler.schedule(0, producer::appendToAll);
+        stopWorkerAtConflict(false, partition -> false);
+        fleet.machines().get(0).setEnabled(true);
+        assertOneResultPerInput();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+
+        fleet.crashAll(false);
+        runFor(RECOVERY_DURATION_MS);
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void abortedRepairWithOppositeMarkersHidesNoTear(boolean isChangelogAborted) {
+        startWorkers(1, 0, taskCount, 10_000);
+
+        tearTransaction(false, isChangelogAborted);
+        addConflict(true, partition -> true);
+
+        assertOneResultPerInput();
+    }
+
+    /** The changelog has only the durable decision, as for a transaction that has aborted everywhere. */
     @Test
     @KnownBug("results before and after the deletion")
     void tearWhoseMarkerIsDeletedBeforeTheNextAcquisitionRepeatsNoResult() {

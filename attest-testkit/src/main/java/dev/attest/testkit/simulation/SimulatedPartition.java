@@ -50,6 +50,9 @@ public final class SimulatedPartition {
     /** These transactions stay decided, so their remaining batches are described as not transactional. */
     private final Set<@Nullable SimulatedTransaction> lostMarkers = new HashSet<>();
 
+    /** The markers that follow an opposite one of the same transaction, and so decide nothing, by offset. */
+    private final NavigableMap<Long, BatchHeader> secondMarkers = new TreeMap<>();
+
     private List<Runnable> waiters = new ArrayList<>();
     private long startOffset;
     private long endOffset;
@@ -110,7 +113,8 @@ public final class SimulatedPartition {
     public void loseTail(long offset) {
         endOffset = Math.max(startOffset, Math.min(endOffset, offset));
         List<Entry> tail = entries.subList(findIndex(endOffset), entries.size());
-        tail.stream().filter(entry -> entry.record() == null).forEach(entry -> lostMarkers.add(entry.transaction()));
+        tail.stream().filter(this::isFirstMarker).forEach(entry -> lostMarkers.add(entry.transaction()));
+        secondMarkers.tailMap(endOffset).clear();
         tail.clear();
         firstUnstableOffsets.values().removeIf(first -> first >= endOffset);
         epochStartOffsets.replaceAll((epoch, start) -> Math.min(start, endOffset));
@@ -124,7 +128,7 @@ public final class SimulatedPartition {
      */
     public Runnable loseLastMarker() {
         Entry marker = entries.stream()
-                .filter(entry -> entry.record() == null)
+                .filter(this::isFirstMarker)
                 .reduce((first, second) -> second)
                 .orElseThrow();
         SimulatedTransaction transaction = Objects.requireNonNull(marker.transaction());
@@ -182,6 +186,15 @@ public final class SimulatedPartition {
     void appendMarker(SimulatedTransaction transaction) {
         firstUnstableOffsets.remove(transaction);
         addEntry(null, transaction);
+    }
+
+    void appendSecondMarker(SimulatedTransaction transaction) {
+        secondMarkers.put(endOffset, transaction.createSecondMarker(name, endOffset));
+        addEntry(null, transaction);
+    }
+
+    private boolean isFirstMarker(Entry entry) {
+        return entry.record() == null && !secondMarkers.containsKey(entry.offset());
     }
 
     /** Throws if {@code position} is out of range, or lies past the end of its leader epoch. */
@@ -294,7 +307,8 @@ public final class SimulatedPartition {
         if (entry.transaction() == null) {
             return new BatchHeader(entry.offset(), entry.offset(), -1, -1, BatchHeader.Kind.PLAIN);
         }
-        BatchHeader header = entry.transaction().createBatchHeader(name, entry.offset(), entry.record() == null);
+        BatchHeader header = secondMarkers.getOrDefault(
+                entry.offset(), entry.transaction().createBatchHeader(name, entry.offset(), entry.record() == null));
         return lostMarkers.contains(entry.transaction())
                 ? new BatchHeader(
                         entry.offset(),

@@ -29,6 +29,7 @@ public final class SimulatedTransaction {
     private boolean isOpen = true;
     private boolean hasDelayedMarker;
     private int coordinatorEpoch;
+    private Predicate<TopicPartition> hasSecondMarker = partition -> false;
 
     SimulatedTransaction(SimulatedCluster cluster, @Nullable UUID sessionId, long producerId, int producerEpoch) {
         this.cluster = cluster;
@@ -56,6 +57,18 @@ public final class SimulatedTransaction {
                         BatchHeader.Kind.TRANSACTIONAL,
                         Collections.binarySearch(offsets.getOrDefault(partition, List.of()), offset),
                         -1);
+    }
+
+    /** Describes the marker of a later coordinator, which is the opposite of the first one in {@code partition}. */
+    BatchHeader createSecondMarker(TopicPartition partition, long offset) {
+        return new BatchHeader(
+                offset,
+                offset,
+                producerId,
+                producerEpoch + 1,
+                isCommitted(partition) ? BatchHeader.Kind.ABORT : BatchHeader.Kind.COMMIT,
+                -1,
+                coordinatorEpoch + 1);
     }
 
     /** Appends {@code record} to the open transaction and returns its offset. */
@@ -94,6 +107,12 @@ public final class SimulatedTransaction {
     void abortAfterDelayedMarker(Predicate<TopicPartition> hasMarker) {
         hasDelayedMarker = true;
         decide(hasMarker.negate());
+    }
+
+    /** A partition whose first marker has the lost decision also gets the marker of the durable one, as on Kafka 4.2. */
+    void applyConflict(SimulatedTransactionLog.Conflict conflict) {
+        hasSecondMarker = partition -> isCommitted(partition) != conflict.isCommitDurable();
+        decide(conflict.isAborted());
     }
 
     boolean isOpen() {
@@ -137,6 +156,9 @@ public final class SimulatedTransaction {
         if (partition.isAvailable()) {
             unmarkedPartitions.remove(partition);
             partition.appendMarker(this);
+            if (hasSecondMarker.test(partition.getName())) {
+                partition.appendSecondMarker(this);
+            }
         } else {
             partition.addWaiter(() -> writeMarker(partition));
         }

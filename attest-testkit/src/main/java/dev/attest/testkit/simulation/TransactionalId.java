@@ -138,7 +138,7 @@ final class TransactionalId {
                             ? cluster.getTransactionLog().takeConflict()
                             : null;
             if (conflict != null) {
-                Objects.requireNonNull(current).decide(conflict.isAborted());
+                Objects.requireNonNull(current).applyConflict(conflict);
                 if (!conflict.isCommitDurable()) {
                     applyAbort();
                     requireCurrent(epoch, number);
