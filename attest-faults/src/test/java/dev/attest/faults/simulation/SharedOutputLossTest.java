@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.PublishedOffset;
 import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Reseed;
@@ -204,6 +205,49 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
     @KnownBug("repeated results")
     void noResultRepeatsAfterTheGroupLosesItsReceiptToo() {
         assertThat(countRepeatedResults(topic -> true)).as("repeated results").isZero();
+    }
+
+    /** Kafka checks no epoch in an {@code OffsetCommit} request from outside the group, so the last one to arrive counts. */
+    @Test
+    @KnownBug("results after the delayed receipt")
+    void noResultRepeatsAfterADelayedRequestRestoresAnOlderReceipt() {
+        assertNoResultRepeatsAfterAFailover(/* isRequestDelayed= */ true);
+    }
+
+    @Test
+    void receiptOfASuccessorShowsTheLossOfItsCommit() {
+        assertNoResultRepeatsAfterAFailover(/* isRequestDelayed= */ false);
+
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
+    }
+
+    /** The changelog loses a successor's commit. If {@code isRequestDelayed}, a copy of the fenced session's request follows it. */
+    private void assertNoResultRepeatsAfterAFailover(boolean isRequestDelayed) {
+        startWorkers(1, 0, 1, 5_000);
+        producer.stop();
+        runFor(10_000);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        var groupOffsets = environment.cluster().getGroupOffsets();
+        PublishedOffset fencedReceipt = groupOffsets.get(changelog.getName());
+        assertThat(fencedReceipt).isNotNull();
+        fleet.crashAll(false);
+        runFor(20_000);
+        long earlierEnd = changelog.getOffsets().end();
+        producer.appendToAll();
+        runFor(3_000);
+        int resultCount = countResults();
+        assertThat(groupOffsets.get(changelog.getName())).isNotEqualTo(fencedReceipt);
+
+        if (isRequestDelayed) {
+            groupOffsets.put(changelog.getName(), fencedReceipt);
+        }
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        changelog.loseTail(earlierEnd);
+        groupOffsets.keySet().removeIf(partition -> isInput(partition.topic()));
+        runFor(20_000);
+
+        assertThat(countResults()).as("results after the delayed receipt").isEqualTo(resultCount);
     }
 
     @Test
