@@ -10,6 +10,25 @@ Found by an independent model tester. The producer committed afterwards, so paym
 
 **Cost.** One read of that partition. An old system without transactions needs the confirmation.
 
-**Open.** A producer with an unrelated ID and no visible write looks like any other system's, so no selection of IDs can be right. Kafka 4.2 refuses all offsets for a share group, so replacing the old group by one might fence it. That was not tried: it deletes the offsets on which a repeated command and the way back depend.
+**Open.** A producer with an unrelated ID and no visible write looks like any other system's, and can even initialize its ID after the takeover. So no selection of IDs can be right. `TakeoverIT#producerThatHasWrittenNothingCommitsNoDuplicate` shows it.
 
-No change to the group stops a producer that commits its results without sending offsets.
+**Failed attempt: a group that rejects the offsets.** On Kafka 4.2.2, such a producer wrote a result and sent its offsets with the group ID alone:
+
+| State of the old group | The transaction |
+| --- | --- |
+| Empty | commits |
+| Classic, with a static member, at generation 3 | commits |
+| `group.protocol=consumer`, with a static member, at epoch 3 | commits |
+| `group.protocol=streams`, with a member | commits |
+| Empty, after a share consumer's attempt to join, which Kafka refuses | commits |
+| Deleted | commits, and creates a classic group that no share consumer can join |
+| Deleted, and created again as a share group | fails with `GROUP_ID_NOT_FOUND` |
+| The same, but the producer sends no offsets | commits |
+
+The request names neither a member nor a generation, so the coordinator compares none. Only the share group rejects it, and that would make a healthy takeover worse:
+
+- Kafka deletes only an empty group, so the fence's member must leave first, and an old instance can then join.
+- No request deletes a group only if its offsets are unchanged. A commit just before the deletion is erased with it, so duplicates that halt a task today would go unnoticed.
+- The deletion removes the offsets of every topic that the group reads, and a share group accepts no copy of them. A repeated command, a second application with `--start-from-group`, and the old system after `--release-group` would find none, and repeat all retained input.
+
+An ACL that denies the old principal Write on the output would also stop a producer without offsets. attest cannot set it: it does not know that principal, which can be its own.
