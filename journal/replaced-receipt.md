@@ -18,3 +18,11 @@ never reuses an offset.
 **Open.** Another writer can fill all lost offsets first (`REFILL_AFTER_LOSS`); a receipt that also names its predecessor
 might cover that, and was not tried. A fenced session's delayed `OffsetCommit` restores an older receipt (`DELAYED_RECEIPT`).
 The group then holds what it does after a loss of the newer one, so no field of that one can help.
+`SharedOutputLossTest#noResultRepeatsAfterADelayedRequestRestoresAnOlderReceipt` shows it.
+
+| Against the delayed request | Outcome |
+| --- | --- |
+| Order the receipts by their offset or leader epoch | Tried on Kafka 4.2.2: offset 1 of leader epoch 1 replaced offset 9 of leader epoch 9 |
+| Cite a generation | Every worker would have to be a member, and each rebalance would stop all commits. Not built |
+| One entry for each session | An entry needs an existing partition, and the ACLs permit one group |
+| Send the receipt in the transaction | [Rejected before](shared-output-loss.md): its partition could be torn |
