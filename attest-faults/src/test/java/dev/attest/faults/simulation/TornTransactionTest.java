@@ -224,6 +224,7 @@ class TornTransactionTest extends LoadedFleetTestBase {
         getOutput().deleteBefore(getOutput().getOffsets().end());
 
         restartWorker();
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).as("halted copies").isOne();
         runAction(TornTransactionTest::resumeTask);
         runFor(RECOVERY_DURATION_MS);
 
