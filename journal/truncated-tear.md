@@ -18,6 +18,8 @@ A tear needs a lost decision and a later, opposite one. The later coordinator se
 
 **Tests.** `TornTransactionTest#oppositeMarkersInTheChangelogHaltTheTaskAfterTheOutputHasExpired`, `#verifiedTransactionWithOppositeMarkersHaltsNoIdleTaskAfterTheOutputHasExpired`, `#abortedRepairWithOppositeMarkersHidesNoTear`, and `UnreplicatedCoordinatorIT#oppositeMarkersInTheChangelogOutlastTheRecordsOfTheOutput` on three brokers. The simulation now writes the second marker.
 
+**Wrong guess.** The first version also halted a transaction without an index, as that of an older release. The simulation showed that a commit without outputs has none either.
+
 **Cost.** No request. After a lost decision, one more transaction and claim. The halt also meets a transaction that was whole, if no worker has checked it within the retention.
 
 **Open.** If only an output got the lost decision, nothing survives. Compare two histories, in each of which the owner dies during a commit, two elections follow, and the last coordinator aborts at the timeout. In the first, the middle coordinator has written a commit marker to the output. In the second it has written nothing, so the transaction is whole and the system healthy. After the retention:

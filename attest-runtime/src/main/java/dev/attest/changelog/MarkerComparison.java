@@ -33,7 +33,7 @@ final class MarkerComparison {
     private final List<PackedRecords> abortedOutputs = new ArrayList<>();
     private final List<ProducerRecord<byte[], byte[]>> abortedParts = new ArrayList<>();
     private final List<String> losses = new ArrayList<>();
-    /** Those {@link #losses} for whose records no marker was found. */
+    /** Those {@link #losses} whose records an index locates, but whose marker is deleted. */
     private final List<String> unknownOutcomes = new ArrayList<>();
 
     private final Queue<UnindexedRangeSearch> rangeSearches = new ArrayDeque<>();
@@ -114,7 +114,7 @@ final class MarkerComparison {
             outputs.exclusive()
                     .forEach(topic -> rangeSearches.add(new UnindexedRangeSearch(changelog, topic, transaction)));
             if (!outputs.shared().isEmpty()) {
-                addUnknownOutcome("or never had the output index for any records in " + outputs.shared());
+                losses.add("or never had the output index for any records in " + outputs.shared());
             }
         }
         transactions.add(transaction);
