@@ -1,9 +1,12 @@
 package dev.attest.faults.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.payments.PaymentResults;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -18,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows docs/runbook.md after damage to the log. A command can crash, and is then run again. Beforehand the operator
@@ -145,13 +150,47 @@ record Operator(Environment environment, Fleet fleet, History history) {
             try {
                 MoveInput.movePositions(log, List.of(partition), offsets, false, getPolicy());
             } catch (IllegalStateException e) {
-                // A mirror has no transaction markers, so only the operator knows that its output is complete.
-                if (!String.valueOf(e.getMessage()).contains("--results-match if the former topic had only")) {
+                String gap = describeTrailingGap(topic, partition);
+                if (gap == null || !String.valueOf(e.getMessage()).matches(gap)) {
                     throw e;
                 }
+                environment.recorder().note("recover: --results-match for a gap after the last result", "");
                 MoveInput.movePositions(log, List.of(partition), offsets, false, new ResultPolicy(false, false, true));
             }
         }
+    }
+
+    /**
+     * Returns a pattern of the only refusal that a complete mirror can cause, or null if it is not justified. The former
+     * position must be past the last result, with a further record in the mirror. The mirror lacks the transaction markers
+     * in between, so the command cannot exclude that this record is in the state and only its result is missing.
+     */
+    private @Nullable String describeTrailingGap(String topic, int partition) {
+        if (!(environment.workload() instanceof PaymentsWorkload)
+                || !environment.listExternalInputs().contains(topic)
+                || environment
+                        .getPartition(topic, partition)
+                        .readCommitted(history.getFirstUnprocessed(topic, partition))
+                        .isEmpty()) {
+            return null;
+        }
+        long resultsEnd =
+                environment.getPartition(environment.getTopics().outputs().get(0), partition).readCommitted(0).stream()
+                        .reduce((first, second) -> second)
+                        .map(result -> PaymentResults.RESULT_PATTERN.matcher(new String(result.value(), UTF_8)))
+                        .filter(Matcher::matches)
+                        .map(matcher -> Long.parseLong(matcher.group("offset")) + 1)
+                        .orElse(0L);
+        CommitPoint last = Objects.requireNonNull(history.getLastCommit(partition));
+        // The two highest bits mark a position of a former topic.
+        long position =
+                Objects.requireNonNull(last.header().progress().positions().get(topic))
+                                .offset()
+                        % (1L << 61);
+        return position > resultsEnd
+                ? ".* its results, which end at offset " + resultsEnd + " .* --results-match .* up to offset "
+                        + position
+                : null;
     }
 
     /** The commands read the results of the payments job themselves. */

@@ -50,6 +50,7 @@ final class OrdersModel implements TaskModel {
     private final TreeMap<Due, Long> windowsByCloseTime = new TreeMap<>();
     private final List<String> expectedSales = new ArrayList<>();
     private final List<ConsumerRecord<byte[], byte[]>> bufferedSales = new ArrayList<>();
+    private final ReachedTimes reachedTimes;
     private long streamTimeMs;
 
     /** The stream time that sales see, which follows that of the sources. */
@@ -57,7 +58,8 @@ final class OrdersModel implements TaskModel {
 
     private boolean isBuffering;
 
-    OrdersModel(OrdersApplication application, int partition) {
+    OrdersModel(OrdersApplication application, int partition, ReachedTimes reachedTimes) {
+        this.reachedTimes = reachedTimes;
         this.application = application;
         this.periodMs = application.periodMs();
         this.partition = partition;
@@ -84,6 +86,7 @@ final class OrdersModel implements TaskModel {
             Deque<ConsumerRecord<byte[], byte[]>> queue = new ArrayDeque<>();
             queues.put(topic, queue);
             for (ConsumerRecord<byte[], byte[]> record : records) {
+                reachedTimes.addProcessedRecord(record);
                 if (topic.equals(OrdersApplication.ORDERS.name())
                         && Order.parse(getText(record.value())).isBad()) {
                     expectedDeadLetters.add(describeRecord(record));
@@ -155,6 +158,7 @@ final class OrdersModel implements TaskModel {
         streamTimeMs = Math.max(streamTimeMs, Math.min(Long.parseLong(fields[2]), Math.min(timerMs, windowMs)));
         String expected;
         if (Math.min(timerMs, windowMs) <= streamTimeMs) {
+            reachedTimes.addTime(Math.min(timerMs, windowMs));
             boolean isTimer = timerMs == windowMs ? fields[0].equals("timer") : timerMs < windowMs;
             expected = isTimer ? fireTimer() : closeWindow();
         } else if (isBuffering && fields[0].equals(SALES_TOPIC)) {
@@ -164,6 +168,10 @@ final class OrdersModel implements TaskModel {
             expected = queue == null || queue.isEmpty() ? "no line" : processRecord(queue.remove());
         }
         TaskModel.checkEqual(expected, line, () -> "the trace line");
+        TaskModel.checkEqual(
+                true,
+                reachedTimes.containsTime(Long.parseLong(fields[2])),
+                () -> "whether a committed record or handler has the stream time of line " + line);
     }
 
     private String fireTimer() {
@@ -226,6 +234,8 @@ final class OrdersModel implements TaskModel {
         } else {
             items.put(customer + "/" + order.product(), order.amount());
             timers.add(new Due(periodStartMs + periodMs, customer));
+            // A handler that fails leaves stream time at its timer, without a trace line.
+            reachedTimes.addTime(periodStartMs + periodMs);
         }
         boolean isOnTime = false;
         for (long closeMs : List.of(periodStartMs + 2 * periodMs, periodStartMs + 3 * periodMs)) {

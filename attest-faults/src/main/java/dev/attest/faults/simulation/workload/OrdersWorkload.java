@@ -14,6 +14,7 @@ public final class OrdersWorkload implements Workload {
     private final OrdersApplication application;
     private final ApplicationProgram program;
     private final long keyCount;
+    private final ReachedTimes reachedTimes = new ReachedTimes();
 
     public OrdersWorkload(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -46,6 +47,10 @@ public final class OrdersWorkload implements Workload {
                 "product-" + scheduler.drawLogUniform(keyCount),
                 scheduler.getRandom().nextLong(-300, 1_000),
                 scheduler.drawChance(0.05));
+        if (order.isBad()) {
+            // It stays first for seconds, also where damage to the log has hidden which record is first.
+            reachedTimes.addTime(timestampMs);
+        }
         return new ProducerRecord<>(
                 OrdersApplication.ORDERS.name(),
                 partition,
@@ -64,7 +69,12 @@ public final class OrdersWorkload implements Workload {
     }
 
     @Override
+    public void observeInput(ConsumerRecord<byte[], byte[]> record) {
+        reachedTimes.addUnprocessedRecord(record);
+    }
+
+    @Override
     public TaskModel createModel(int partition) {
-        return new OrdersModel(application, partition);
+        return new OrdersModel(application, partition, reachedTimes);
     }
 }
