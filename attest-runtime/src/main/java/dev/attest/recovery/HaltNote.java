@@ -1,10 +1,14 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.RebuildStart;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What one action tells the later ones. A note is part of the halt's reason, so it ends with that halt, at every feature level. */
 enum HaltNote {
@@ -22,6 +26,15 @@ enum HaltNote {
     /** Parts of the reasons with which workers report lost commits. */
     private static final List<String> LOSS_PHRASES =
             List.of("the disk is ahead of the log", "the disk holds ", "has lost commit");
+
+    private static final Pattern STATE_SOURCE = Pattern.compile(" \\[state of commit (\\d+), hash (\\w+)]");
+
+    /** The commit whose state the log has. An operator's commits add sequence numbers, but no results. */
+    record StateSource(long sequence, String hash) {
+        StateSource(CommitHeader commit) {
+            this(commit.sequence(), commit.hash().toString());
+        }
+    }
 
     private final String text;
 
@@ -68,6 +81,24 @@ enum HaltNote {
     static boolean isReseedStart(DamagedLog log, int partition, RebuildStart start) {
         ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
         return halt != null && halt.reason().contains(formatStart(start));
+    }
+
+    /** Returns null until an action has started to commit for the halted task. */
+    static @Nullable StateSource findStateSource(DamagedLog log, int partition) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        Matcher matcher = STATE_SOURCE.matcher(halt == null ? "" : halt.reason());
+        return matcher.find() ? new StateSource(Long.parseLong(matcher.group(1)), matcher.group(2)) : null;
+    }
+
+    static void setStateSource(DamagedLog log, int partition, StateSource source) {
+        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
+        if (halt != null && !source.equals(findStateSource(log, partition))) {
+            replaceReason(
+                    log,
+                    halt,
+                    STATE_SOURCE.matcher(halt.reason()).replaceAll("") + " [state of commit " + source.sequence()
+                            + ", hash " + source.hash() + "]");
+        }
     }
 
     private static String formatStart(RebuildStart start) {

@@ -201,6 +201,10 @@ final class OperatorSession implements AutoCloseable {
 
     /** Commits the records that {@code source} passes to its argument in one transaction. The heap holds two at a time. */
     void commitRecords(Consumer<Consumer<CommitRecord>> source) {
+        CommitHeader parent = chain.parent();
+        if (parent != null && HaltNote.findStateSource(log, changelog.partition()) == null) {
+            HaltNote.setStateSource(log, changelog.partition(), new HaltNote.StateSource(parent));
+        }
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
         List<ProducerRecord<byte[], byte[]>> unsentParts = new ArrayList<>();

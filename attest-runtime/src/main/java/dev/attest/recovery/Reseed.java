@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +111,13 @@ public final class Reseed {
                         log::getTopicId,
                         content.identity().equals(log.getSource().getIdentity(partition)))
                 : markPositions(log, partition, content.identity(), newest.progress());
-        String newer = isAtLastCommit || policy.mayRepeat() ? null : findNewerProgress(log, partition, progress, last);
+        HaltNote.StateSource noted = HaltNote.findStateSource(log, partition);
+        HaltNote.StateSource source = isAtLastCommit && noted != null ? noted : new HaltNote.StateSource(newest);
+        boolean hasLoggedState =
+                isAtLastCommit || (last != null && source.equals(noted) && hasEqualProgress(progress, last.progress()));
+        String newer = isAtLastCommit || policy.mayRepeat()
+                ? null
+                : findNewerProgress(log, partition, progress, newest.sequence(), last);
         if (newer != null) {
             log.printLine(
                     "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)
@@ -157,7 +164,7 @@ public final class Reseed {
                         HaltNote.updateNotes(
                                 log,
                                 partition,
-                                Set.of(isMirror || !isAtLastCommit ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
+                                Set.of(isMirror || !hasLoggedState ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
                                 last != null
                                                 && progress.positions()
                                                         .equals(last.progress().positions())
@@ -167,6 +174,7 @@ public final class Reseed {
                             HaltNote.setReseedStart(
                                     log, partition, session.createChain(newest).getNextPosition());
                         }
+                        HaltNote.setStateSource(log, partition, source);
                         commitState(session, store, newest, progress);
                         if (!mayNeedRewind) {
                             session.deleteEarlierRecords();
@@ -208,7 +216,7 @@ public final class Reseed {
 
     /** Describes the evidence that the task has committed input which {@code disk} does not cover, or returns null. */
     private static @Nullable String findNewerProgress(
-            DamagedLog log, int partition, InputProgress disk, @Nullable CommitHeader last) {
+            DamagedLog log, int partition, InputProgress disk, long diskSequence, @Nullable CommitHeader last) {
         InputProgress logged = last == null ? null : FormerPositions.getProgress(log, last);
         if (logged != null
                 && (disk.streamTimeMs() < logged.streamTimeMs()
@@ -220,8 +228,23 @@ public final class Reseed {
                                         entry.getValue())))) {
             return "the log's " + DamagedLog.formatPositions(logged);
         }
+        // Timers, windows and buffered stage records give results without a change of positions or stream time.
+        if (last != null && hasEqualProgress(disk, last.progress())) {
+            HaltNote.StateSource noted = HaltNote.findStateSource(log, partition);
+            long loggedSequence = noted == null ? last.sequence() : noted.sequence();
+            if (diskSequence < loggedSequence) {
+                return "the log's, and its commit " + diskSequence + " precedes commit " + loggedSequence;
+            }
+        }
         Map<String, Long> published = log.findLaterPublishedOffsets(partition, disk);
         return published.isEmpty() ? null : "the consumer group's " + published;
+    }
+
+    private static boolean hasEqualProgress(InputProgress first, InputProgress second) {
+        return first.streamTimeMs() == second.streamTimeMs()
+                && Stream.concat(first.positions().keySet().stream(), second.positions().keySet().stream())
+                        .allMatch(topic ->
+                                FormerPositions.getOffset(first, topic) == FormerPositions.getOffset(second, topic));
     }
 
     /** A higher offset covers more only if the input still has the history in which the disk read it. */

@@ -70,6 +70,7 @@ public final class SetAside {
         CommitHeader last = log.findLastCommit(partition);
         InputProgress disk = content.commit().header().progress();
         if (last == null
+                || content.commit().header().sequence() > last.sequence()
                 || disk.positions().keySet().stream()
                         .anyMatch(topic -> FormerPositions.getOffset(disk, topic)
                                 > FormerPositions.getOffset(last.progress(), topic))) {

@@ -1,0 +1,103 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.store.CommitHeader;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits with equal positions and stream time, like those that only fire timers or process buffered stage records. */
+class ReseedOrderTest extends RecoveryTestBase {
+    private static final String VERSION_ATTRIBUTE = "state-version";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newestDiskWinsInEitherOrder(boolean isNewestFirst) {
+        StateDisk staleDisk = machine.getDisk().copy(2);
+        commitVersion("1");
+        applyCommitsToDisk();
+        deleteChangelogRecords();
+
+        runAction(isNewestFirst ? machine.getDisk() : staleDisk, RecoveryTestBase::reseedTask);
+        runAction(isNewestFirst ? staleDisk : machine.getDisk(), RecoveryTestBase::reseedTask);
+
+        assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
+    }
+
+    @Test
+    void diskDoesNotReplaceALaterCommitWhoseParentIsDeleted() {
+        StateDisk staleDisk = machine.getDisk().copy(2);
+        commitVersion("1");
+        applyCommitsToDisk();
+        long parentEnd = getChangelog().getOffsets().end();
+        commitVersion("2");
+        getChangelog().deleteBefore(parentEnd);
+        publishHalt();
+
+        runAction(staleDisk, RecoveryTestBase::reseedTask);
+
+        assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "2");
+    }
+
+    @Test
+    void secondDiskWithTheLoggedStateIsNoDivergence() {
+        StateDisk secondDisk = machine.getDisk().copy(2);
+        publishHalt();
+
+        // The second reseed deletes the child of the disks' commit.
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(secondDisk, RecoveryTestBase::reseedTask);
+
+        assertThat(readLastHaltReason()).contains("[reseeded]").doesNotContain("state and results can differ");
+    }
+
+    @Test
+    void setAsideRecordsTheLossOfACommitWithoutInput() {
+        long earlierEnd = getChangelog().getOffsets().end();
+        commitVersion("1");
+        applyCommitsToDisk();
+        getChangelog().loseTail(earlierEnd);
+        publishHalt();
+
+        runAction(RecoveryTestBase::setCopiesAside);
+
+        assertThat(readLastHaltReason()).contains("state and results can differ");
+    }
+
+    private void commitVersion(String version) {
+        commitProgress(progress -> {
+            var attributes = new TreeMap<>(progress.attributes());
+            attributes.put(VERSION_ATTRIBUTE, version);
+            return progress.withAttributes(attributes);
+        });
+    }
+
+    private void applyCommitsToDisk() {
+        CommitHeader previous = readDiskCommit();
+        machine.setEnabled(true);
+        runFor(10_000);
+        stopWorker();
+        CommitHeader current = readDiskCommit();
+        assertThat(current.sequence()).isGreaterThan(previous.sequence());
+        assertThat(current.progress().positions()).isEqualTo(previous.progress().positions());
+        assertThat(current.progress().streamTimeMs())
+                .isEqualTo(previous.progress().streamTimeMs());
+    }
+
+    private SimulatedPartition getChangelog() {
+        return environment.getPartition(environment.getTopics().getChangelog(), 0);
+    }
+
+    private CommitHeader readLastCommit() {
+        RecoverProcess process = new RecoverProcess(environment, fleet, history, machine.getDisk());
+        try (var source = new ChangelogSource(process.connect(), process.getApplicationId(), process::getScheduling)) {
+            return source.findLastCommit(0).record().getHeader();
+        }
+    }
+}
