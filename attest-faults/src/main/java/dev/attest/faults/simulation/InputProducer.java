@@ -18,6 +18,7 @@ final class InputProducer {
     private final Set<SimulatedTransaction> openTransactions = new HashSet<>();
     private long maxGapMs;
     private long generation;
+    private long lastEventTimeMs;
 
     InputProducer(Environment environment) {
         this.environment = environment;
@@ -32,6 +33,11 @@ final class InputProducer {
 
     void stop() {
         generation++;
+    }
+
+    /** Returns an upper bound of the valid timestamps that were appended. */
+    long getLastEventTimeMs() {
+        return lastEventTimeMs;
     }
 
     boolean hasOpenTransaction() {
@@ -77,8 +83,8 @@ final class InputProducer {
     }
 
     private ProducerRecord<byte[], byte[]> createInput(int partition) {
-        long eventTimeMs = Workload.START_TIME_MS
+        lastEventTimeMs = Workload.START_TIME_MS
                 + scheduler.getMonotonicMs() * environment.scenario().eventTimeRate();
-        return environment.workload().createInput(partition, eventTimeMs);
+        return environment.workload().createInput(partition, lastEventTimeMs);
     }
 }

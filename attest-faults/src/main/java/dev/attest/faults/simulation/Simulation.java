@@ -79,6 +79,7 @@ public final class Simulation {
     private final Fleet fleet;
     private final FaultSchedule faults;
     private long lastControlChangeMs;
+    private long lastPlacementChangeMs;
     private long lastApplyMs;
     private boolean hasHaltedCopy;
 
@@ -187,7 +188,11 @@ public final class Simulation {
         if (environment.workload() instanceof PaymentsWorkload payments) {
             recorder.addInvariant(new DiskHoldsNoUncommittedId(history, payments, coverage));
         }
+        PlacementChanges changes = new PlacementChanges(environment.cluster().getTransactionLog()::hasReachedEpochLimit);
         recorder.addInvariant(event -> {
+            if (changes.detectChange(event)) {
+                lastPlacementChangeMs = scheduler.getMonotonicMs();
+            }
             if (event instanceof Event.ControlAppended || event instanceof Event.Transitioned) {
                 lastControlChangeMs = scheduler.getMonotonicMs();
             } else if (event instanceof Event.Applying) {
@@ -213,7 +218,7 @@ public final class Simulation {
         await(
                 "PlacementSettles",
                 PLACEMENT_TIMEOUT_MS + (hasHaltedCopy ? BLOCKED_COPY_RETENTION_MS : 0),
-                () -> scheduler.getMonotonicMs() - lastControlChangeMs > STABLE_PERIOD_MS && isFullyPlaced());
+                () -> scheduler.getMonotonicMs() - lastPlacementChangeMs > STABLE_PERIOD_MS && isFullyPlaced());
         awaitResults();
         await("IdleWorkerSleeps", RECOVERY_TIMEOUT_MS, this::runIdlePeriod);
     }
@@ -399,9 +404,12 @@ public final class Simulation {
         while (!condition.getAsBoolean()) {
             if (scheduler.getMonotonicMs() > deadlineMs) {
                 String detail = "not reached in " + timeoutMs + " ms; " + history.getUnprocessedCount()
-                        + " inputs are unprocessed, the last change was at " + lastControlChangeMs
+                        + " inputs are unprocessed, the last change was at " + lastPlacementChangeMs
                         + " ms, and the workers report " + fleet.describeWorkers();
                 failProperty(propertyName, detail);
+            }
+            if (scheduler.getMonotonicMs() > deadlineMs - timeoutMs / 2) {
+                new ClockCorrection(environment, fleet, history, producer).correctSlowClocks();
             }
             runFor(POLL_INTERVAL_MS);
         }

@@ -1,9 +1,12 @@
 package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
@@ -14,11 +17,17 @@ import dev.attest.faults.simulation.invariant.OutputsAreOrdered;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.TraceableIds;
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.log.OffsetRange;
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -87,6 +96,42 @@ class InvariantTest {
         invariant.check(createCommit(5));
         assertThatThrownBy(() -> invariant.check(createCommit(4)))
                 .hasMessageContaining("offset 4 is committed after offset 5");
+    }
+
+    @Test
+    void modelAcceptsOnlyTheUnchangedPositionBelowATrimmedInput() {
+        history.addCommit(createCommitAt(5));
+        history.retainInput("payments", 0, new OffsetRange(8, 10));
+
+        assertThatCode(() -> history.addCommit(createCommitAt(5))).doesNotThrowAnyException();
+        for (long offset : new long[] {4, 6}) {
+            assertThatThrownBy(() -> history.addCommit(createCommitAt(offset)))
+                    .hasMessageContaining("goes back from 8 to " + offset);
+        }
+    }
+
+    private static Event.Committed createCommitAt(long inputOffset) {
+        InputProgress progress =
+                new InputProgress(new TreeMap<>(Map.of("payments", new InputPosition(inputOffset, 0))), 0);
+        CommitChain chain = new CommitChain(null, 0, new UUID(0, 0), 0);
+        return new Event.Committed(0, new CommitPoint(chain.createProgressCommit(progress).getHeader(), 0), List.of());
+    }
+
+    @Test
+    void onlyARenewalAtTheEpochLimitIsNoPlacementChange() {
+        PlacementChanges changes = new PlacementChanges(new UUID(0, 0)::equals);
+
+        assertThat(changes.detectChange(createClaim(0))).isTrue();
+        assertThat(changes.detectChange(createClaim(1))).isFalse();
+        assertThat(changes.detectChange(new Event.ControlAppended(0, "claim/0", null))).isFalse();
+        assertThat(changes.detectChange(createClaim(2))).isTrue();
+        assertThat(changes.detectChange(new Event.ControlAppended(0, "claim/1", null))).isTrue();
+    }
+
+    private static Event createClaim(int renewalCount) {
+        UUID id = new UUID(0, renewalCount);
+        return new Event.ControlAppended(
+                0, "claim/" + renewalCount, new ControlRecord.Claim(0, id, id, new WorkerId(id, id), 0));
     }
 
     private static Event createCommit(long outputOffset) {

@@ -1,9 +1,13 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.SessionIds;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
@@ -28,11 +32,21 @@ public final class SimulatedTransactionLog {
     /** The number of coordinators that have loaded each unreplicated abort. */
     private final Map<TransactionalId, Integer> loadCounts = new LinkedHashMap<>();
 
+    private final Set<UUID> sessionsAtEpochLimit = new HashSet<>();
     private @Nullable Predicate<TopicPartition> hasDelayedMarker;
     private boolean isFollowerPaused;
     private long electionCount;
 
     SimulatedTransactionLog() {}
+
+    void recordEpochLimit(UUID producerId) {
+        sessionsAtEpochLimit.add(SessionIds.getSessionId(producerId));
+    }
+
+    /** Returns whether a producer of the session has reported that it is near its last epoch. */
+    public boolean hasReachedEpochLimit(UUID sessionId) {
+        return sessionsAtEpochLimit.contains(sessionId);
+    }
 
     public void pauseFollower() {
         isFollowerPaused = true;

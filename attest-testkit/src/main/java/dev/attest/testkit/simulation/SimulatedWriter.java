@@ -111,7 +111,11 @@ final class SimulatedWriter implements TransactionWriter {
 
     @Override
     public boolean isNearLastEpoch() {
-        return lastCommit != null && lastCommit.number >= rotationCommitCount;
+        boolean isNearLastEpoch = lastCommit != null && lastCommit.number >= rotationCommitCount;
+        if (isNearLastEpoch) {
+            cluster.getTransactionLog().recordEpochLimit(id.getProducerId());
+        }
+        return isNearLastEpoch;
     }
 
     @Override

@@ -47,9 +47,10 @@ public final class History {
     private final Set<UUID> sessions = new LinkedHashSet<>();
     private final Map<UUID, Long> operatorClaimOffsets = new HashMap<>();
 
-    /** The offset from which each input is unprocessed. Damage moves it; an operator's commit does not. */
+    /** The committed position of each input when retention passed it. */
     private final Map<TopicPartition, Long> deletedPositions = new HashMap<>();
 
+    /** The offset from which each input is unprocessed. Damage moves it; an operator's commit does not. */
     private final Map<TopicPartition, Long> positions = new HashMap<>();
 
     private long unprocessedCount;

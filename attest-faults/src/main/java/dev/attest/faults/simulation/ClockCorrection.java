@@ -1,0 +1,35 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.history.History;
+import dev.attest.runtime.Stall;
+import dev.attest.store.CommitPoint;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Corrects slow workers' clocks as an operator does after {@link Stall.Cause#CLOCK_DISAGREEMENT}, but only if a gap in
+ * the task's input justifies that stall.
+ */
+record ClockCorrection(Environment environment, Fleet fleet, History history, InputProducer producer) {
+    private static final long MAX_GAP_MS = Duration.ofHours(1).toMillis();
+
+    void correctSlowClocks() {
+        boolean isJustified = fleet.listStatuses().stream()
+                .flatMap(status -> status.report().copies().stream())
+                .anyMatch(copy -> copy.stall() != null
+                        && copy.stall().cause() == Stall.Cause.CLOCK_DISAGREEMENT
+                        && hasInputGap(history.getLastCommit(copy.partition())));
+        if (isJustified) {
+            environment.recorder().note("slow clocks corrected", "");
+            fleet.listProcesses().stream()
+                    .map(WorkerProcess::getClock)
+                    .filter(clock -> clock.getEpochMs() < environment.scheduler().getEpochMs())
+                    .forEach(clock -> clock.setEpochOffsetMs(0));
+        }
+    }
+
+    private boolean hasInputGap(@Nullable CommitPoint lastCommit) {
+        return lastCommit != null
+                && producer.getLastEventTimeMs() - lastCommit.header().progress().streamTimeMs() > MAX_GAP_MS;
+    }
+}
