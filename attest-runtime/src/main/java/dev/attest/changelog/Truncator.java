@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Truncator {
     private final ToLongFunction<CommitHeader> firstNeededOffset;
     private final long delayMs;
     private final boolean isOutput;
+    private final LongUnaryOperator limit;
     private final String attributeName;
     private final Deque<Sample> samples = new ArrayDeque<>();
     private long nextSampleMs = Long.MIN_VALUE;
@@ -43,9 +45,16 @@ public final class Truncator {
     private long scanTicket = -1;
     /** The due offset at the request of {@link #scanTicket}. */
     private long scannedOffset;
+    /** The result of {@link #limit} at the request of {@link #checkTicket}. */
+    private long permittedOffset;
 
     private Truncator(
-            TopicPartition partition, ToLongFunction<CommitHeader> firstNeededOffset, long delayMs, boolean isOutput) {
+            TopicPartition partition,
+            ToLongFunction<CommitHeader> firstNeededOffset,
+            long delayMs,
+            LongUnaryOperator limit,
+            boolean isOutput) {
+        this.limit = limit;
         this.isOutput = isOutput;
         this.partition = partition;
         this.firstNeededOffset = firstNeededOffset;
@@ -55,11 +64,18 @@ public final class Truncator {
 
     /** Returns one task's truncators: the changelog's, to the rebuild start, and each managed input's, to its position. */
     public static List<Truncator> createAll(Topics topics, int partition, long delayMs) {
+        return createAll(topics, partition, delayMs, LongUnaryOperator.identity());
+    }
+
+    /** {@code changelogLimit} maps the changelog's due offset to the one that may be deleted up to now, or to 0. */
+    public static List<Truncator> createAll(
+            Topics topics, int partition, long delayMs, LongUnaryOperator changelogLimit) {
         List<Truncator> all = new ArrayList<>();
         all.add(new Truncator(
                 new TopicPartition(topics.getChangelog(), partition),
                 header -> header.rebuildStart().offset(),
                 delayMs,
+                changelogLimit,
                 /* isOutput= */ false));
         // One record stays: brokers that crashed just after a partition was emptied have lost its later records.
         for (String topic : topics.managed()) {
@@ -67,6 +83,7 @@ public final class Truncator {
                     new TopicPartition(topic, partition),
                     header -> StageOffsets.getProcessedOffset(header.progress(), topic, Integer.MAX_VALUE) - 1,
                     delayMs,
+                    LongUnaryOperator.identity(),
                     topics.outputs().contains(topic)));
         }
         return all;
@@ -137,10 +154,14 @@ public final class Truncator {
             return;
         }
         if (checkTicket < 0) {
+            permittedOffset = limit.applyAsLong(isOutput ? scannedOffset : dueOffset);
+            if (permittedOffset <= 0) {
+                return;
+            }
             checkTicket = monitor.requestCheck();
         }
         if (monitor.hasPassed(checkTicket)) {
-            long offset = isOutput ? scannedOffset : dueOffset;
+            long offset = permittedOffset;
             var unused = log.deleteRecords(partition, offset).whenComplete((result, failure) -> {
                 if (failure != null) {
                     LOGGER.warn(

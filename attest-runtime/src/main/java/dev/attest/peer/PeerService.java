@@ -9,7 +9,10 @@ public enum PeerService {
     CHECKPOINT(2, false),
 
     /** Reads a range of a pinned file. */
-    FILE(3, true);
+    FILE(3, true),
+
+    /** Returns the first changelog offset that a standby needs. */
+    STANDBY_OFFSET(4, false);
 
     private final int id;
     private final boolean isBulk;

@@ -24,7 +24,11 @@ final class Level1Truncation {
     Level1Truncation(int partition, WorkerContext context) {
         this.context = context;
         changelog = new TopicPartition(context.program().getTopics().getChangelog(), partition);
-        truncators = Truncator.createAll(context.program().getTopics(), partition, /* delayMs= */ 0);
+        truncators = Truncator.createAll(
+                context.program().getTopics(),
+                partition,
+                /* delayMs= */ 0,
+                new TruncationLimit(partition, context)::pollPermittedOffset);
     }
 
     void truncateLog(CommitHeader lastCommit, @Nullable CommitPoint durableCommit) {

@@ -49,7 +49,10 @@ final class LocalCopy implements Replica {
         this.partition = partition;
         this.context = context;
         truncators = Truncator.createAll(
-                context.program().getTopics(), partition, context.settings().truncationDelayMs());
+                context.program().getTopics(),
+                partition,
+                context.settings().truncationDelayMs(),
+                new TruncationLimit(partition, context)::pollPermittedOffset);
         level1Truncation = new Level1Truncation(partition, context);
     }
 

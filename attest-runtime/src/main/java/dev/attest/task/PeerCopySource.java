@@ -10,6 +10,7 @@ import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.StoreException;
 import dev.attest.store.TransferProgress;
 import dev.attest.transfer.CheckpointClient;
+import dev.attest.transfer.StandbyOffsets;
 import dev.attest.transfer.Transfer;
 import dev.attest.transfer.TransferException;
 import java.util.List;
@@ -92,6 +93,11 @@ final class PeerCopySource {
             }
         }
         return attempt != null && advanceTransfer(attempt, follower, isOwner, host);
+    }
+
+    /** Returns the changelog offset of the checkpoint that is being received, or {@link StandbyOffsets#NONE}. */
+    long getCheckpointOffset() {
+        return transfer == null ? StandbyOffsets.NONE : transfer.getCommitOffset();
     }
 
     /** Returns whether a source has offered a checkpoint. */
@@ -202,7 +208,9 @@ final class PeerCopySource {
                     current.client().source(),
                     e.getMessage());
             endAttempt();
-            // A transfer pauses the follower, whose share of the time must grow.
+            // A transfer pauses the follower, whose share of the time must grow. Only one whose files are kept may
+            // be repeated at once.
+            failureCount = Math.max(failureCount, e instanceof StoreException ? 1 : 0);
             nextAttemptMs = host.getNowMs()
                     + Math.max(elapsedMs, REPLAY_SAMPLE_MS) * ((1L << Math.min(failureCount++, 20)) - 1);
             context.listener().onTransferEnd(partition, false);

@@ -33,6 +33,7 @@ import dev.attest.task.Phase.Running;
 import dev.attest.task.Phase.Standby;
 import dev.attest.task.Phase.Suspended;
 import dev.attest.transfer.CheckpointServer;
+import dev.attest.transfer.StandbyOffsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,7 @@ public final class Task {
     private boolean hasBatchReadFailed;
     private long nextClaimMs = Long.MIN_VALUE;
     private long claimedPlacementOffset = -1;
+    private volatile long firstNeededOffset = StandbyOffsets.NONE;
 
     /** {@code onTransition} is called after the report shows a new phase or the end of the warm-up. */
     public Task(int partition, WorkerContext context, Runnable onTransition) {
@@ -83,6 +85,7 @@ public final class Task {
         failures = new FailedRecords(partition, context);
         reporter = new TaskReporter(partition, copy, new Blockers(failures), context.listener(), onTransition);
         phase = new Closed(new Retention(copy, false, context));
+        context.transfers().getStandbyOffsets().registerCopy(partition, () -> firstNeededOffset);
     }
 
     public int getPartition() {
@@ -199,7 +202,18 @@ public final class Task {
         if (!(phase instanceof Running)) {
             reads.refuseAll(partition, phase.getName());
         }
+        firstNeededOffset = findFirstNeededOffset();
         reporter.update(phase, host);
+    }
+
+    /** A copy that receives files also needs its own last commit, from which it continues if the transfer fails. */
+    private long findFirstNeededOffset() {
+        if (!(phase instanceof Following following)) {
+            return StandbyOffsets.NONE;
+        }
+        long commitOffset = copy.getChangelogOffset();
+        long offset = commitOffset >= 0 ? commitOffset : following.follower().getPosition();
+        return Math.min(offset >= 0 ? offset : StandbyOffsets.NONE, peerSource.getCheckpointOffset());
     }
 
     /** Returns whether other workers may copy this one's files. */

@@ -120,6 +120,11 @@ public final class Transfer implements AutoCloseable {
         }
     }
 
+    /** Returns the changelog offset of the checkpoint's commit. */
+    public long getCommitOffset() {
+        return receiver.getCommit().offset();
+    }
+
     public TransferProgress getProgress() {
         return receiver.getProgress();
     }

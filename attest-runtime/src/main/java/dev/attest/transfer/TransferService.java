@@ -24,6 +24,7 @@ public final class TransferService {
     private final Clock clock;
     private final RateLimiter sendLimiter;
     private final RateLimiter receiveLimiter;
+    private final StandbyOffsets standbyOffsets;
     private final CopyThrottle throttle = new CopyThrottle();
     private final Map<Integer, CheckpointServer> servers = new ConcurrentHashMap<>();
     private final Map<WorkerId, CompletableFuture<byte[]>> lastRequests = new ConcurrentHashMap<>();
@@ -35,6 +36,7 @@ public final class TransferService {
         this.clock = clock;
         sendLimiter = new RateLimiter(settings.bytesPerSecond());
         receiveLimiter = new RateLimiter(settings.bytesPerSecond());
+        standbyOffsets = new StandbyOffsets(peers);
         peers.registerHandler(PeerService.CHECKPOINT, (caller, request) -> routeRequest(request));
         peers.registerHandler(PeerService.FILE, (caller, request) -> routeRequest(request));
     }
@@ -45,6 +47,10 @@ public final class TransferService {
 
     public CopyThrottle getThrottle() {
         return throttle;
+    }
+
+    public StandbyOffsets getStandbyOffsets() {
+        return standbyOffsets;
     }
 
     public long getMinBytes() {

@@ -23,13 +23,16 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
             environment.recorder().note("slow clocks corrected", "");
             fleet.listProcesses().stream()
                     .map(WorkerProcess::getClock)
-                    .filter(clock -> clock.getEpochMs() < environment.scheduler().getEpochMs())
+                    .filter(clock ->
+                            clock.getEpochMs() < environment.scheduler().getEpochMs())
                     .forEach(clock -> clock.setEpochOffsetMs(0));
         }
     }
 
     private boolean hasInputGap(@Nullable CommitPoint lastCommit) {
         return lastCommit != null
-                && producer.getLastEventTimeMs() - lastCommit.header().progress().streamTimeMs() > MAX_GAP_MS;
+                && producer.getLastEventTimeMs()
+                                - lastCommit.header().progress().streamTimeMs()
+                        > MAX_GAP_MS;
     }
 }

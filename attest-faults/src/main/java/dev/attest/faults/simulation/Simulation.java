@@ -188,7 +188,8 @@ public final class Simulation {
         if (environment.workload() instanceof PaymentsWorkload payments) {
             recorder.addInvariant(new DiskHoldsNoUncommittedId(history, payments, coverage));
         }
-        PlacementChanges changes = new PlacementChanges(environment.cluster().getTransactionLog()::hasReachedEpochLimit);
+        PlacementChanges changes =
+                new PlacementChanges(environment.cluster().getTransactionLog()::hasReachedEpochLimit);
         recorder.addInvariant(event -> {
             if (changes.detectChange(event)) {
                 lastPlacementChangeMs = scheduler.getMonotonicMs();

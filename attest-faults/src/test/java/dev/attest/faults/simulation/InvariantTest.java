@@ -114,7 +114,8 @@ class InvariantTest {
         InputProgress progress =
                 new InputProgress(new TreeMap<>(Map.of("payments", new InputPosition(inputOffset, 0))), 0);
         CommitChain chain = new CommitChain(null, 0, new UUID(0, 0), 0);
-        return new Event.Committed(0, new CommitPoint(chain.createProgressCommit(progress).getHeader(), 0), List.of());
+        return new Event.Committed(
+                0, new CommitPoint(chain.createProgressCommit(progress).getHeader(), 0), List.of());
     }
 
     @Test
@@ -123,9 +124,11 @@ class InvariantTest {
 
         assertThat(changes.detectChange(createClaim(0))).isTrue();
         assertThat(changes.detectChange(createClaim(1))).isFalse();
-        assertThat(changes.detectChange(new Event.ControlAppended(0, "claim/0", null))).isFalse();
+        assertThat(changes.detectChange(new Event.ControlAppended(0, "claim/0", null)))
+                .isFalse();
         assertThat(changes.detectChange(createClaim(2))).isTrue();
-        assertThat(changes.detectChange(new Event.ControlAppended(0, "claim/1", null))).isTrue();
+        assertThat(changes.detectChange(new Event.ControlAppended(0, "claim/1", null)))
+                .isTrue();
     }
 
     private static Event createClaim(int renewalCount) {

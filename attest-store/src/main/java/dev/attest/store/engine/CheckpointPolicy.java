@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.CopyRole;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.MemoryPool;
@@ -105,8 +106,10 @@ final class CheckpointPolicy implements AutoCloseable {
     }
 
     /** True only while a checkpoint is due or running, so that it always ends. */
-    boolean isBackpressured() {
-        return activeBytes >= 2 * options.memtableBytes() || account.getExcessBytes() > 0;
+    /** A standby's flushes can be twice as large, so that it catches up with an owner whose flushes limit its commits. */
+    boolean isBackpressured(CopyRole role) {
+        int memtableCount = role == CopyRole.STANDBY ? 4 : 2;
+        return activeBytes >= memtableCount * options.memtableBytes() || account.getExcessBytes() > 0;
     }
 
     void recordFreeze() {

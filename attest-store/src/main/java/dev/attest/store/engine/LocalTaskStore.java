@@ -187,7 +187,7 @@ final class LocalTaskStore implements TaskStore {
 
     @Override
     public boolean isBackpressured() {
-        return maintenance.policy.isBackpressured();
+        return maintenance.policy.isBackpressured(role);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.attest.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.CopyRole;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.table.MemoryPool;
 import java.util.List;
@@ -63,9 +64,20 @@ class CheckpointPolicyTest {
     }
 
     @Test
+    void standbyAcceptsTwiceTheMemtableOfAnOwner() {
+        CheckpointPolicy policy = policies.get(0);
+        policy.recordCommit(100, 4 * OPTIONS.memtableBytes() - 1);
+        assertThat(policy.isBackpressured(CopyRole.OWNER)).isTrue();
+        assertThat(policy.isBackpressured(CopyRole.STANDBY)).isFalse();
+
+        policy.recordCommit(100, 4 * OPTIONS.memtableBytes());
+        assertThat(policy.isBackpressured(CopyRole.STANDBY)).isTrue();
+    }
+
+    @Test
     void everyBackpressuredTaskHasACheckpointDue() {
         policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES + 1));
 
-        assertThat(policies).allMatch(policy -> policy.isBackpressured() && policy.isDue(0, true));
+        assertThat(policies).allMatch(policy -> policy.isBackpressured(CopyRole.OWNER) && policy.isDue(0, true));
     }
 }

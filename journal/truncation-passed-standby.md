@@ -1,0 +1,21 @@
+# A slow standby was wiped without end
+
+**Found by** a simulation campaign on 6091e0f1: seeds 400000469, 400002763 and 400004923 failed `PlacementSettles`.
+
+**How it showed.** With a truncation delay of 0 or 500 ms, each transfer or replay of a standby ended with its commit below the log start, so the copy was wiped and began again. With the default delay, another standby replayed 8 commits in 380 s.
+
+| Cause | Fix |
+| --- | --- |
+| The owner truncated the changelog whatever its standbys had read | It asks them for their first needed offset over the peer network, and truncates no further. An offset that has been due for an hour is deleted regardless |
+| A standby flushed memtables of the owner's size, so it never gained on an owner whose flushes limited its commits | A standby accepts twice as much before it waits for a flush |
+| A transfer of corrupt files was repeated at once, and paused the replay again | The replay first gets as much time as that transfer took |
+
+**Tests.** `SlowStandbyTest`, `CheckpointPolicyTest#standbyAcceptsTwiceTheMemtableOfAnOwner`.
+
+**Cost.** A new peer service, and one request to each standby per truncation. The changelog can be kept for up to an hour longer, counted anew by each owner's process. A standby can hold 64 MiB of memtable instead of 32, within the same budget.
+
+**Limits.** A standby that does not respond, has no peer port or runs 0.2.0 defers nothing.
+
+**Not fixed.** Some runs with memtables of 200 bytes and a slow disk still exceed the timeout, among them 400004923 on 6091e0f1 with these fixes. Its standby is no longer wiped. It loses 140 s to two corrupt transfers, and then replays 2.6 commits per second while the owner adds 2.3. The timeouts are unchanged.
+
+**Withdrawn.** A wipe resets the backoff of transfers, which helped to keep the loop alive. Keeping the backoff changed the result of no directed test.
