@@ -26,6 +26,10 @@ final class GuardedReader implements StateReader, DiscardableCall {
 
     private boolean hasEnded;
     private volatile boolean isAbandoned;
+
+    /** A function that mostly waits for the disk holds the lock at almost every attempt, so its next call fails instead. */
+    private volatile boolean hasTimedOut;
+
     private @Nullable Throwable failure;
 
     GuardedReader(StateReader delegate) {
@@ -34,7 +38,11 @@ final class GuardedReader implements StateReader, DiscardableCall {
 
     @Override
     public boolean tryAbandon(Thread thread) {
-        if (!thread.equals(owner) || !lock.tryLock()) {
+        if (!thread.equals(owner)) {
+            return false;
+        }
+        if (!lock.tryLock()) {
+            hasTimedOut = true;
             return false;
         }
         try {
@@ -100,6 +108,9 @@ final class GuardedReader implements StateReader, DiscardableCall {
     private <T> T callStore(Supplier<T> call) {
         return runUnlessAbandoned(() -> {
             rethrowStoreFailure();
+            if (hasTimedOut) {
+                throw new IllegalStateException("the read has taken over half of progress.timeout.ms");
+            }
             try {
                 return call.get();
             } catch (StoreException | VirtualMachineError e) {
