@@ -47,7 +47,7 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
                 member,
                 timestampMs,
                 Math.max(timestampMs, 0),
-                time.getReplayBounds().endTimeMs());
+                Math.max(timestampMs, time.getReplayBounds().endTimeMs()));
     }
 
     /** A present pair counts as absent if it expires both by {@code replayEndTimeMs} and before the new one. */

@@ -102,6 +102,7 @@ final class Cutover {
             predecessors.fenceApplications(output);
             // They could import rows until the fence.
             requireRepeatedImports(predecessors);
+            requireEarlierResults(predecessors);
             if (groupId != null && !predecessors.listOutputTopics().isEmpty()) {
                 offsets = replayResults(predecessors.listOutputTopics(), offsets, replay);
             }
@@ -113,6 +114,43 @@ final class Cutover {
         }
         sendHandover(offsets, /* isFinal= */ true);
         session.waitForAllTasks();
+    }
+
+    /**
+     * Refuses a backup that is ahead of both the group and the results of the exported application. Kafka has then lost
+     * results that the restored state cannot give again. Without either evidence, nothing is refused.
+     */
+    private void requireEarlierResults(Predecessors predecessors) throws InterruptedException, ExecutionException {
+        String sourceId = predecessors.findReplacedSource().orElse(null);
+        if (sourceId == null || options.acceptsDifferentResults()) {
+            return;
+        }
+        long[] absent = new long[startOffsets.length];
+        Arrays.fill(absent, -1);
+        long[] groupOffsets = input.toArray(input.fetchCommitted(sourceId), absent);
+        List<SnapshotPosition> unconfirmed = listPendingPositions().stream()
+                .filter(position -> Math.max(groupOffsets[position.partition()], logStarts[position.partition()])
+                        < position.nextOffset())
+                .toList();
+        if (unconfirmed.isEmpty()) {
+            return;
+        }
+        ResultScan scan = new ResultScan(reader, input, unconfirmed, groupOffsets);
+        scan.scanTopic(predecessors.findOutputTopic(sourceId));
+        for (SnapshotPosition position : unconfirmed) {
+            int task = position.partition();
+            long endOffset = scan.getEndOffsets()[task];
+            TopicPartition partition = new TopicPartition(input.description().name(), task);
+            if (endOffset >= 0
+                    && reader.findLastRecord(partition, Math.max(endOffset, logStarts[task]), position.nextOffset())
+                            .isPresent()) {
+                throw new ConfigurationException("The backup reflects " + partition + " up to offset "
+                        + position.nextOffset() + ", but the results and the consumer group of application " + sourceId
+                        + " end at offset " + endOffset
+                        + ", so results would be lost. Restore an earlier backup, or pass "
+                        + ACCEPT_DIFFERENT_RESULTS);
+            }
+        }
     }
 
     /** An earlier run can have followed another group. Returns null unless a pending task replays past {@code offsets}. */
@@ -192,7 +230,7 @@ final class Cutover {
 
     /**
      * Returns the group's committed offsets, which must not be before the snapshot. Those of the exported application
-     * trail its commits, and it has written every result before the snapshot.
+     * trail its commits; see {@link #requireEarlierResults}.
      */
     private long[] checkGroupOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> committed) {
         if (committed.isEmpty()) {
@@ -402,7 +440,19 @@ final class Cutover {
         if (state.equals(HandoverState.HELD)
                 && (position.nextOffset() < logStarts[partition] || position.nextOffset() > logEnd)) {
             throw new ConfigurationException("The snapshot continues at offset " + position.nextOffset() + " of "
-                    + topic + "-" + partition + ", which has the offsets " + logStarts[partition] + " to " + logEnd);
+                    + topic + "-" + partition + ", which has the offsets " + logStarts[partition] + " to " + logEnd
+                    + (position.nextOffset() == 0 && position.content() == null
+                            ? ". To do without the deleted records, pass --old-system-stopped, and --positions with a CSV file of each partition and its next_offset"
+                            : ""));
+        }
+        if (state.equals(HandoverState.HELD)
+                && !options.acceptsDifferentResults()
+                && InputFingerprint.hasDiverged(reader, topic, position)) {
+            throw new ConfigurationException("The backup reflects other records below offset " + position.nextOffset()
+                    + " than " + topic + "-" + partition
+                    + " has, so Kafka has lost or compacted some, and other payments can have their offsets."
+                    + " Restore an earlier backup, or copy the payments that this one lacks to a new input topic. To skip all records below that offset, pass "
+                    + ACCEPT_DIFFERENT_RESULTS);
         }
     }
 

@@ -68,7 +68,7 @@ public final class CutoverCommand implements Callable<Integer> {
 
     @Option(
             names = "--from-beginning",
-            description = "Starts at the oldest records of a new input topic, which the snapshot does not reflect.")
+            description = "Starts at offset 0 of a new input topic, which the snapshot does not reflect.")
     boolean isFromBeginning;
 
     @Option(
@@ -134,11 +134,11 @@ public final class CutoverCommand implements Callable<Integer> {
         ImportTopic topic = ImportTopic.open(admin, applicationId);
         InputOffsets input = InputOffsets.open(admin, inputTopic);
         topic.checkInput(input.description());
-        long[] logStarts = input.fetchOffsets(OffsetSpec.earliest());
+        int partitionCount = input.listPartitions().size();
         List<SnapshotPosition> positions = positionsFile != null
-                ? SnapshotPosition.readPositions(positionsFile, logStarts.length)
-                : IntStream.range(0, logStarts.length)
-                        .mapToObj(partition -> new SnapshotPosition(partition, logStarts[partition], 0, "", null))
+                ? SnapshotPosition.readPositions(positionsFile, partitionCount)
+                : IntStream.range(0, partitionCount)
+                        .mapToObj(partition -> new SnapshotPosition(partition, 0, 0, "", null))
                         .toList();
         if (positions.stream()
                         .allMatch(row -> row.content() == null

@@ -98,8 +98,9 @@ public final class ExportCommand implements Callable<Integer> {
         ApplicationProgram program = new ApplicationProgram(new JobOptions().createApplication(), applicationId);
         try (ChangelogSource source = TaskReports.openChangelog(config);
                 Admin admin = connection.connectAdmin();
+                RangeReader reader = new RangeReader(connection);
                 ExportDirectory directory = new ExportDirectory(outputDirectory)) {
-            exportTasks(source, new ExportSource(source, admin, applicationId), program, directory);
+            exportTasks(source, new ExportSource(source, admin, reader, applicationId), program, directory);
             directory.publishFiles(List.copyOf(positions.values()));
         }
         System.out.printf(
@@ -115,7 +116,7 @@ public final class ExportCommand implements Callable<Integer> {
         var background = Executors.newScheduledThreadPool(threadCount + 2);
         try (StateDirectory scratch = StateDirectories.open(
                 new LocalFileSystem(), directory.resolveStaged("state"), options, background, new SplittableRandom())) {
-            List<Jobs.Job> jobs = IntStream.range(0, source.getPartitionCount())
+            List<Jobs.Job> jobs = IntStream.range(0, evidence.getTaskCount())
                     .filter(partition -> partition % shardCount == shardIndex)
                     .<Jobs.Job>mapToObj(partition -> () -> {
                         try (TaskSnapshot snapshot =
@@ -128,7 +129,7 @@ public final class ExportCommand implements Callable<Integer> {
                                             program,
                                             directory,
                                             partition,
-                                            source.getPartitionCount()));
+                                            evidence.getTaskCount()));
                         }
                     })
                     .toList();
@@ -191,20 +192,23 @@ public final class ExportCommand implements Callable<Integer> {
             MerchantTotal.scanTotals(state)
                     .forEach(row -> writeTotal(totals, row, RestoredTotal.fromState(state, partition, row)));
         }
+        String idsChecksum = ids.computeChecksum();
+        String totalsChecksum = totals.computeChecksum();
         return evidence.createPosition(
                 partition,
                 progress,
                 inputTopic,
-                new TaskContent(
+                fingerprint -> new TaskContent(
                         program.getTopics().applicationId(),
                         partitionCount,
                         evidence.getWindowSeconds(),
                         evidence.describeOutput(),
                         ids.getRowCount(),
-                        ids.computeChecksum(),
+                        idsChecksum,
                         totals.getRowCount(),
-                        totals.computeChecksum(),
-                        evidence.getImportOffset(progress)));
+                        totalsChecksum,
+                        evidence.getImportOffset(progress),
+                        fingerprint));
     }
 
     private static void writeTotal(ExportFile file, MerchantTotal row, RestoredTotal restored) {

@@ -1,10 +1,12 @@
 package dev.attest.cli.importer;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
@@ -18,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -28,12 +32,16 @@ final class ExportSource {
     private static final String REMEDY = ". Follow docs/runbook.md, then export again";
 
     private final ApplicationMetadata metadata;
+    private final RangeReader reader;
+    private final int taskCount;
+    private final Map<String, LogDescription.Topic> currentTopics;
     private final String importTopic;
     private final Map<String, UUID> pinnedIds = new TreeMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> publishedOffsets;
 
     /** Create it before any commit is read, so that no evidence is newer than the export. */
-    ExportSource(ChangelogSource changelog, Admin admin, String applicationId) {
+    ExportSource(ChangelogSource changelog, Admin admin, RangeReader reader, String applicationId) {
+        this.reader = reader;
         Topics topics = Topics.createInternal(applicationId);
         importTopic = Payments.IMPORTS.resolveName(applicationId);
         metadata = ApplicationMetadata.readControlTopic(changelog, applicationId);
@@ -53,8 +61,23 @@ final class ExportSource {
                         + identity.clusterId() + REMEDY);
             }
         }
+        taskCount = control.getIdentities().stream()
+                .flatMap(identity -> Stream.ofNullable(identity.topics().get(topics.getChangelog())))
+                .mapToInt(ControlRecord.PinnedTopic::partitionCount)
+                .min()
+                .orElseThrow();
+        currentTopics = changelog
+                .getLog()
+                .describeTopics(List.copyOf(pinnedIds.keySet()))
+                .join()
+                .topics();
         publishedOffsets = ClusterAdmin.getResult(
                 admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata());
+    }
+
+    /** Partitions that were added to the changelog have no task. */
+    int getTaskCount() {
+        return taskCount;
     }
 
     long getWindowSeconds() {
@@ -103,11 +126,16 @@ final class ExportSource {
     }
 
     /** {@code inputTopic} is used only if the task has positions in several inputs. */
-    SnapshotPosition createPosition(int partition, InputProgress progress, String inputTopic, TaskContent content) {
+    SnapshotPosition createPosition(
+            int partition,
+            InputProgress progress,
+            String inputTopic,
+            Function<String, TaskContent> contentByFingerprint) {
         List<String> inputs = new ArrayList<>(progress.positions().keySet());
         inputs.remove(importTopic);
         if (inputs.isEmpty()) {
-            return new SnapshotPosition(partition, 0, progress.streamTimeMs(), "", content);
+            return new SnapshotPosition(
+                    partition, 0, progress.streamTimeMs(), "", contentByFingerprint.apply(InputFingerprint.UNKNOWN));
         }
         String input = inputs.size() == 1 ? inputs.get(0) : inputTopic;
         InputPosition position = progress.positions().get(input);
@@ -116,11 +144,15 @@ final class ExportSource {
                     "task " + partition + " has positions in the topics " + inputs + "; name one with --input");
         }
         UUID id = progress.topicIds().containsKey(input) ? progress.topicIds().get(input) : pinnedIds.get(input);
+        LogDescription.Topic current = currentTopics.get(input);
+        String fingerprint = current != null && current.id().equals(id)
+                ? InputFingerprint.computeFingerprint(reader, new TopicPartition(input, partition), position)
+                : InputFingerprint.UNKNOWN;
         return new SnapshotPosition(
                 partition,
                 Math.max(0, position.offset()),
                 progress.streamTimeMs(),
                 id == null ? "" : new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits()).toString(),
-                content);
+                contentByFingerprint.apply(fingerprint));
     }
 }

@@ -168,9 +168,13 @@ public final class ImportCommand implements Callable<Integer> {
         }
         Restore restore = backup == null ? null : new Restore(backup, tasks, input, partitioner);
         int writerCount = Math.min(threadCount, files.size());
+        boolean isRestorePending = (restore != null || new RestoreState(tasks.readProperties()).hasBackup())
+                && tasks.readProgress().stream()
+                        .allMatch(progress ->
+                                HandoverState.fromProgress(progress, inputTopic).equals(HandoverState.HELD));
         List<Jobs.Job> jobs = FileImport.createJobs(
                 resumePoints,
-                () -> new ImportWriter(session, partitioner, mismatch, writerCount),
+                () -> new ImportWriter(session, partitioner, mismatch, writerCount).setRestorePending(isRestorePending),
                 filesWithTotals,
                 output);
         boolean isResumed = false;

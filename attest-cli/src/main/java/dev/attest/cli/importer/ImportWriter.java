@@ -23,6 +23,8 @@ final class ImportWriter implements RowDecoder.Router {
     /** The first row's partition, which gets full batches, because an exported file has no other. */
     private int firstIndex = -1;
 
+    private boolean isRestorePending;
+
     /**
      * @param partitionerMismatch why rows without a partition field must be refused, or null
      * @param writerCount the number of writers that share the heap
@@ -60,6 +62,16 @@ final class ImportWriter implements RowDecoder.Router {
     @Override
     public boolean hasPartitionCount(long partitionCount) {
         return partitionCount == batches.length;
+    }
+
+    @Override
+    public boolean isRestorePending() {
+        return isRestorePending;
+    }
+
+    ImportWriter setRestorePending(boolean isPending) {
+        isRestorePending = isPending;
+        return this;
     }
 
     /** Returns once Kafka has confirmed every row so far. */

@@ -74,9 +74,7 @@ final class Predecessors {
             writerIds.add(groupId);
             for (String id : listSuccessionTo(groupId)) {
                 importerIds.add(id);
-                outputTopics.add(findMetadata(id)
-                        .flatMap(ApplicationMetadata::findOutputTopic)
-                        .orElse(outputTopic));
+                outputTopics.add(findOutputTopic(id));
             }
         }
         // After a reset, the exported application has this one's ID.
@@ -91,6 +89,19 @@ final class Predecessors {
 
     boolean isExported(String applicationId) {
         return applicationId.equals(exportedId);
+    }
+
+    /** Returns the exported application if the new one continues its results. */
+    Optional<String> findReplacedSource() {
+        return Optional.ofNullable(exportedId).filter(writerIds::contains);
+    }
+
+    /** Returns the output of the application, or that of the new one if its control topic does not name one. */
+    String findOutputTopic(String applicationId) {
+        return findMetadata(applicationId)
+                .flatMap(ApplicationMetadata::findOutputTopic)
+                .or(() -> tasks.readMetadata().findOutputTopic())
+                .orElseThrow();
     }
 
     /** Returns the applications that can have imported rows after the snapshot at {@code snapshotOffsets}, oldest first. */

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -50,6 +52,23 @@ final class RangeReader implements AutoCloseable {
         return partitions.stream()
                 .map(partition -> new OffsetRange(starts.getOrDefault(partition, 0L), ends.getOrDefault(partition, 0L)))
                 .toList();
+    }
+
+    /** Returns the log start and the last stable offset of an existing {@code partition}. */
+    OffsetRange fetchRange(TopicPartition partition) {
+        return new OffsetRange(
+                consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L),
+                consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L));
+    }
+
+    /** Returns the last retained record from {@code startOffset} to below {@code endOffset}. */
+    Optional<ConsumerRecord<byte[], byte[]>> findLastRecord(
+            TopicPartition partition, long startOffset, long endOffset) {
+        AtomicReference<ConsumerRecord<byte[], byte[]>> last = new AtomicReference<>();
+        for (long end = endOffset, span = 2; end > startOffset && last.get() == null; end -= span, span *= 8) {
+            readRange(partition, new OffsetRange(Math.max(startOffset, end - span), end), last::set);
+        }
+        return Optional.ofNullable(last.get());
     }
 
     void readRange(TopicPartition partition, OffsetRange range, Consumer<ConsumerRecord<byte[], byte[]>> action) {

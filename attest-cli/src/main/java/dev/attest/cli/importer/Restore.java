@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 
@@ -56,6 +57,15 @@ final class Restore {
             throw new ConfigurationException("Application " + tasks.applicationId()
                     + " has state, and the backup can be its own, whose payments would count twice."
                     + " Restore into a new application with --await-cutover");
+        }
+        long[] timesMs = backup.computeStreamTimes(commits.size());
+        if (isHeld
+                && !openingProperties.isEmpty()
+                && IntStream.range(0, timesMs.length)
+                        .anyMatch(task -> timesMs[task] > 0 && commits.get(task).streamTimeMs() > timesMs[task])) {
+            throw new ConfigurationException(
+                    "An earlier import has advanced stream time past the backup's, so its IDs would expire"
+                            + " before the payments that follow it. Import the backup first, into a new application");
         }
         String missing = state.describeMissingParts();
         if (missing != null && !isHeld) {

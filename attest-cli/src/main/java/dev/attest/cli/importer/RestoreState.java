@@ -63,7 +63,7 @@ final class RestoreState {
 
     void addTask(SnapshotPosition position) {
         TaskContent content =
-                Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, "", 0, "", 0, "", 0));
+                Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, "", 0, "", 0, "", 0, ""));
         addProperty(
                 TASK_PREFIX + position.computeChecksum(),
                 position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
@@ -95,6 +95,10 @@ final class RestoreState {
 
     private static String formatSourceName(String inputTopicId, String output) {
         return SOURCE_PREFIX + inputTopicId + "/" + output.split("/", -1)[0];
+    }
+
+    boolean hasBackup() {
+        return !listTasks().isEmpty();
     }
 
     void addFile(String checksum) {

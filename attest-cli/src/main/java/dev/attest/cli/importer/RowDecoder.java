@@ -21,6 +21,11 @@ final class RowDecoder {
         default boolean hasPartitionCount(long partitionCount) {
             return true;
         }
+
+        /** Returns whether payments that are older than the rows have yet to be checked against a backup's IDs. */
+        default boolean isRestorePending() {
+            return false;
+        }
     }
 
     /** The format of {@code attest export}, whose values are exact, however unusual. */
@@ -71,7 +76,7 @@ final class RowDecoder {
             byte[] paymentId = decodeId(row, Field.PAYMENT_ID);
             long timestampMs = decodeTimestampMs(row);
             ImportBatch batch = router.selectBatch(merchant, partition);
-            if (isBackupRow(row)) {
+            if (isBackupRow(row) || router.isRestorePending()) {
                 batch.addRestoredId(merchant, paymentId, timestampMs);
             } else {
                 batch.addId(merchant, paymentId, timestampMs);

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param output see {@link ApplicationMetadata#describeOutput}
  * @param importOffset the task's position in the import topic
+ * @param inputFingerprint see {@link InputFingerprint}
  */
 record TaskContent(
         String applicationId,
@@ -21,7 +22,8 @@ record TaskContent(
         String idsChecksum,
         long totalCount,
         String totalsChecksum,
-        long importOffset) {
+        long importOffset,
+        String inputFingerprint) {
     static final List<String> COLUMNS = List.of(
             "application_id",
             "partition_count",
@@ -31,7 +33,8 @@ record TaskContent(
             "ids_sha256",
             "total_count",
             "totals_sha256",
-            "import_offset");
+            "import_offset",
+            "input_fingerprint");
 
     static TaskContent fromRow(NamedCsvRecord row) {
         Iterator<String> values = COLUMNS.stream().map(row::getField).iterator();
@@ -44,7 +47,8 @@ record TaskContent(
                 values.next(),
                 Long.parseLong(values.next()),
                 values.next(),
-                Long.parseLong(values.next()));
+                Long.parseLong(values.next()),
+                values.next());
     }
 
     Stream<Object> streamValues() {
@@ -57,6 +61,7 @@ record TaskContent(
                 idsChecksum,
                 totalCount,
                 totalsChecksum,
-                importOffset);
+                importOffset,
+                inputFingerprint);
     }
 }

@@ -1,0 +1,192 @@
+package dev.attest.faults.library;
+
+import static dev.attest.faults.library.MigratingApplication.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.process.CommandResult;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore continues the history that its backup reflects, or is refused. */
+class RestoreHistoryIT {
+    private static final long LATER_MS = START_MS + Duration.ofDays(8).toMillis();
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = MigratingApplication.startCluster(directory);
+    }
+
+    @Test
+    void backupAheadOfTheResultsAndTheGroupIsRefused() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "ahead", "ahead", 1);
+                var target = new MigratingApplication(cluster, directory, "behind", "ahead", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover", "--output=ahead-output");
+            source.sendPayment(0, "m", "a", 100);
+            source.sendPayment(0, "m", "b", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            source.stopWorker();
+            ExportedState backup = source.exportState();
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            deleteRecords("ahead-output");
+            resetGroup("ahead", 1);
+
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("end at offset 1");
+            assertThat(target.cutOver(backup, "--start-from-group=ahead").requireExitCode(2))
+                    .contains("end at offset 1");
+            target.cutOver(backup, "--accept-different-results").requireExitCode(0);
+        }
+    }
+
+    @Test
+    void groupThatTrailsTheResultsRefusesNothing() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "trailing", "trailing", 1);
+                var target = new MigratingApplication(cluster, directory, "following", "trailing", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover", "--output=trailing-output");
+            source.sendPayment(0, "m", "a", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            source.stopWorker();
+            ExportedState backup = source.exportState();
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            resetGroup("trailing", 0);
+
+            target.cutOver(backup, "--start-from-group=trailing").requireExitCode(0);
+            source.sendPayment(0, "m", "b", 10);
+
+            assertThat(source.readResults(2).get(1)).contains("\"total_minor\":110,");
+        }
+    }
+
+    @Test
+    void inputWhoseLostOffsetsAreRefilledIsRefused(@TempDir Path root) throws IOException {
+        try (var own = MigratingApplication.startCluster(root);
+                var source = new MigratingApplication(own, root, "refilled", "refilled", 1);
+                var target = new MigratingApplication(own, root, "restored", "refilled", 1)) {
+            String data = own.getNodes().get(0).getDataDirectory().toString();
+            restartBroker(own, List.of(List.of("cp", "-a", data, data + ".old")));
+            source.startWorker();
+            source.sendPayment(0, "m", "lost", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            source.stopWorker();
+            ExportedState backup = source.exportState();
+            restartBroker(own, List.of(List.of("rm", "-r", data), List.of("mv", data + ".old", data)));
+            source.sendPayment(0, "m", "new", 100);
+            target.startWorker("--await-cutover");
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("other records below offset 1");
+        }
+    }
+
+    @Test
+    void repeatedImportExpiresNoIdBeforeTheReplay() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "retried", "retried", 1);
+                var target = new MigratingApplication(cluster, directory, "replayed", "retried", 1);
+                var reversed = new MigratingApplication(cluster, directory, "reversed", "retried", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover");
+            source.sendPayment(0, "m", "a", 100);
+            source.sendPayment(0, "m", "renewed", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            ExportedState backup = source.exportState();
+            source.sendPayment(0, "m", "a", 100);
+            assertThat(source.readResults(3).get(2)).contains("duplicate");
+            List<Path> ids = List.of(Files.writeString(
+                    directory.resolve("later.csv"), "merchant_id,payment_id,timestamp_ms\nm,renewed," + LATER_MS));
+            source.importFiles(ids).requireExitCode(0);
+            source.sendRecords(List.of(source.createPayment(0, "m", "renewed", 10, LATER_MS)));
+            List<String> expected = source.readResults(4).subList(2, 4);
+            source.stopWorker();
+
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            target.importFiles(ids).requireExitCode(0);
+            target.cutOver(backup).requireExitCode(0);
+            assertThat(target.readResults(2)).isEqualTo(expected).allMatch(result -> result.contains("duplicate"));
+
+            reversed.startWorker("--await-cutover");
+            reversed.importFiles(ids).requireExitCode(0);
+            assertThat(reversed.importFiles(backup.listFiles("")).requireExitCode(2))
+                    .contains("Import the backup first");
+        }
+    }
+
+    @Test
+    void startFromTheBeginningIsRefusedAfterRetention() throws IOException {
+        try (var target = new MigratingApplication(cluster, directory, "trimmed", "trimmed", 1)) {
+            target.startWorker("--await-cutover");
+            target.importTotals("m,EUR,1000,5").requireExitCode(0);
+            target.sendPayment(0, "m", "deleted", 100);
+            deleteRecords("trimmed-input");
+            target.sendPayment(0, "m", "retained", 10);
+
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("has the offsets 1 to 2", "--positions");
+            Path positions = Files.writeString(directory.resolve("starts.csv"), "partition,next_offset\n0,1\n");
+            target.runCommand("cutover", "--old-system-stopped", "--positions=" + positions)
+                    .requireExitCode(0);
+            assertThat(target.readResults(1).get(0)).contains("\"total_minor\":1010,");
+        }
+    }
+
+    @Test
+    void exportIgnoresPartitionsThatWereAddedToTheChangelog() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "resized", "resized", 1)) {
+            source.startWorker();
+            source.sendPayment(0, "m", "a", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            source.stopWorker();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .createPartitions(Map.of("resized-changelog", NewPartitions.increaseTo(2)))
+                    .all());
+
+            ExportedState backup = source.exportState();
+
+            assertThat(backup.readRows("ids", "partition_count")).containsExactly(List.of("1"));
+            assertThat(backup.readNextOffsets()).isEqualTo(Map.of(0, 1L));
+        }
+    }
+
+    private static void restartBroker(LocalCluster own, List<List<String>> commandsWhileStopped) {
+        own.getBrokers().get(0).stop();
+        commandsWhileStopped.forEach(
+                command -> CommandResult.runCommand("", command).requireExitCode(0));
+        own.getBrokers().get(0).start();
+        own.waitForBrokers();
+    }
+
+    /** Deletes all records of partition 0. */
+    private static void deleteRecords(String topic) {
+        ClusterAdmin.getResult(cluster.getAdmin()
+                .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+                .all());
+    }
+
+    private static void resetGroup(String applicationId, long offset) {
+        ClusterAdmin.getResult(cluster.getAdmin()
+                .alterConsumerGroupOffsets(
+                        applicationId,
+                        Map.of(new TopicPartition(applicationId + "-input", 0), new OffsetAndMetadata(offset)))
+                .all());
+    }
+}

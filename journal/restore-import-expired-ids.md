@@ -1,0 +1,13 @@
+# A repeated import expired the backup's IDs before the replay
+
+**Found by** an independent model tester, without any fault. 100 of 100 retries were accepted again.
+
+**Cause.** A restore repeats later imports before it replays payments. Their times advanced stream time, so IDs had expired when their older retries were replayed.
+
+**Fix.** While a restore waits for its cut-over, imported IDs keep their times and advance nothing. A backup is refused after an import that has passed its stream time.
+
+**First attempt.** Not advancing time was not enough: an ID that the import had renewed was still present, kept its old time, and expired early. A restored pair now replaces one that has expired by its own timestamp.
+
+**Test.** `RestoreHistoryIT#repeatedImportExpiresNoIdBeforeTheReplay`.
+
+**Cost.** Until payments reach the import's times, IDs stay in the window for longer than they did originally.
