@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts the tasks of an application at a snapshot's positions, and takes the input over. Every step can be repeated. */
 final class Cutover {
     static final String ACCEPT_DIFFERENT_RESULTS = "--accept-different-results";
+    static final String SKIP_RESULTS = "--skip-results";
 
     private static final long POLL_INTERVAL_MS = 500;
 
@@ -65,7 +66,8 @@ final class Cutover {
             @Nullable String groupId,
             boolean isOldSystemStopped,
             boolean acceptsMissingImports,
-            boolean acceptsDifferentResults) {}
+            boolean acceptsDifferentResults,
+            boolean maySkipResults) {}
 
     Cutover(
             AttestConfig config,
@@ -122,7 +124,7 @@ final class Cutover {
      */
     private void requireEarlierResults(Predecessors predecessors) throws InterruptedException, ExecutionException {
         String sourceId = predecessors.findReplacedSource().orElse(null);
-        if (sourceId == null || options.acceptsDifferentResults()) {
+        if (sourceId == null || options.maySkipResults()) {
             return;
         }
         long[] absent = new long[startOffsets.length];
@@ -148,7 +150,7 @@ final class Cutover {
                         + position.nextOffset() + ", but the results and the consumer group of application " + sourceId
                         + " end at offset " + endOffset
                         + ", so results would be lost. Restore an earlier backup, or pass "
-                        + ACCEPT_DIFFERENT_RESULTS);
+                        + SKIP_RESULTS);
             }
         }
     }
@@ -157,8 +159,7 @@ final class Cutover {
     private @Nullable String describeSkippedResults(long[] offsets) {
         return listPendingPositions().stream()
                 .map(SnapshotPosition::partition)
-                .filter(task -> !options.acceptsDifferentResults()
-                        && handovers.get(task).endOffset() > offsets[task])
+                .filter(task -> !options.maySkipResults() && handovers.get(task).endOffset() > offsets[task])
                 .findFirst()
                 .map(task -> "an earlier run has let task " + task + " replay without results up to offset "
                         + handovers.get(task).endOffset() + ", but the old system is only known to have reached "
@@ -171,7 +172,7 @@ final class Cutover {
         if (cause != null) {
             throw new ConfigurationException("Results would be lost: " + cause
                     + ". Let the old system run past the replay, and name its group in --start-from-group; or import the"
-                    + " snapshot into a new application. If those results exist, pass " + ACCEPT_DIFFERENT_RESULTS);
+                    + " snapshot into a new application. If those results exist, pass " + SKIP_RESULTS);
         }
     }
 
@@ -446,13 +447,13 @@ final class Cutover {
                             : ""));
         }
         if (state.equals(HandoverState.HELD)
-                && !options.acceptsDifferentResults()
+                && !options.maySkipResults()
                 && InputFingerprint.hasDiverged(reader, topic, position)) {
             throw new ConfigurationException("The backup reflects other records below offset " + position.nextOffset()
                     + " than " + topic + "-" + partition
                     + " has, so Kafka has lost or compacted some, and other payments can have their offsets."
                     + " Restore an earlier backup, or copy the payments that this one lacks to a new input topic. To skip all records below that offset, pass "
-                    + ACCEPT_DIFFERENT_RESULTS);
+                    + SKIP_RESULTS);
         }
     }
 

@@ -67,6 +67,11 @@ public final class CutoverCommand implements Callable<Integer> {
     boolean acceptsDifferentResults;
 
     @Option(
+            names = Cutover.SKIP_RESULTS,
+            description = "Takes over although payments before the takeover can be left without a result.")
+    boolean maySkipResults;
+
+    @Option(
             names = "--from-beginning",
             description = "Starts at offset 0 of a new input topic, which the snapshot does not reflect.")
     boolean isFromBeginning;
@@ -155,8 +160,8 @@ public final class CutoverCommand implements Callable<Integer> {
                 RangeReader reader = new RangeReader(connection);
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
             TaskReports tasks = new TaskReports(session, changelog, applicationId);
-            var options =
-                    new Cutover.Options(groupId, isOldSystemStopped, acceptsMissingImports, acceptsDifferentResults);
+            var options = new Cutover.Options(
+                    groupId, isOldSystemStopped, acceptsMissingImports, acceptsDifferentResults, maySkipResults);
             try (var recorder = new RunRecorder(connection, tasks, topic, List.of(), /* hasBackup= */ false)) {
                 new Cutover(config, tasks, input, positions, reader, options, output).runCutover(fence, replay);
                 recorder.markSucceeded(List.of());

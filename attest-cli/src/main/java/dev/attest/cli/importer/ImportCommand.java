@@ -168,10 +168,16 @@ public final class ImportCommand implements Callable<Integer> {
         }
         Restore restore = backup == null ? null : new Restore(backup, tasks, input, partitioner);
         int writerCount = Math.min(threadCount, files.size());
-        boolean isRestorePending = (restore != null || new RestoreState(tasks.readProperties()).hasBackup())
-                && tasks.readProgress().stream()
-                        .allMatch(progress ->
-                                HandoverState.fromProgress(progress, inputTopic).equals(HandoverState.HELD));
+        List<HandoverState> handovers = tasks.readLastProgress().stream()
+                .map(progress -> HandoverState.fromProgress(progress, inputTopic))
+                .toList();
+        boolean isHeld = handovers.contains(HandoverState.HELD)
+                && Set.of(HandoverState.HELD, HandoverState.NONE).containsAll(handovers);
+        if (isHeld) {
+            // A cut-over must also see a run that ends while it waits for a task.
+            sendUnfinishedReceipts(tasks);
+        }
+        boolean isRestorePending = isHeld && (restore != null || new RestoreState(tasks.readProperties()).hasBackup());
         List<Jobs.Job> jobs = FileImport.createJobs(
                 resumePoints,
                 () -> new ImportWriter(session, partitioner, mismatch, writerCount).setRestorePending(isRestorePending),
@@ -183,9 +189,8 @@ public final class ImportCommand implements Callable<Integer> {
         }
         long[] startOffsets = session.runImport(computeImportId(), () -> {
             requireNoReplay(tasks);
-            if (tasks.readMetadata().hasLevel3()) {
-                session.sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ false));
-                session.flushBatches();
+            if (!isHeld) {
+                sendUnfinishedReceipts(tasks);
             }
             if (restore != null) {
                 restore.sendPreamble();
@@ -209,6 +214,13 @@ public final class ImportCommand implements Callable<Integer> {
                 restore,
                 filesWithTotals.stream()
                         .anyMatch(file -> backup == null || !backup.files().contains(file)));
+    }
+
+    private void sendUnfinishedReceipts(TaskReports tasks) {
+        if (tasks.readMetadata().hasLevel3()) {
+            tasks.session().sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ false));
+            tasks.session().flushBatches();
+        }
     }
 
     /** Covers the files that are not of {@code backup}. */

@@ -35,6 +35,11 @@ record TaskReports(ImportSession session, ChangelogSource changelog, String appl
         return last == null ? InputProgress.INITIAL : last.record().getHeader().progress();
     }
 
+    /** Waits for no task. */
+    List<InputProgress> readLastProgress() throws IOException, InterruptedException {
+        return readTasks(partition -> readLastProgress(changelog, partition));
+    }
+
     ApplicationMetadata readMetadata() {
         return ApplicationMetadata.readControlTopic(changelog, applicationId);
     }

@@ -2,6 +2,7 @@ package dev.attest.cli.recover;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
+import dev.attest.cli.importer.ApplicationFence;
 import dev.attest.program.RecordId;
 import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.DamagedLog;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -117,11 +119,19 @@ public final class RecoverCommand implements Callable<Integer> {
             switch (action) {
                 case "" -> {
                     boolean isHalted = Diagnosis.printFindings(log);
+                    describeReplacement(log).ifPresent(cause -> System.out.println("Do not resume: " + cause + "."));
                     try (RecordActions records = new RecordActions(connection, true)) {
                         return records.printFailures() || isHalted ? Main.FAILURE : Main.SUCCESS;
                     }
                 }
-                case "resume" -> Resume.clearHalts(log, log.selectHalted(partitions), policy);
+                case "resume" -> {
+                    if (!mayRepeatResults) {
+                        describeReplacement(log).ifPresent(cause -> {
+                            throw new IllegalStateException(cause + ", or pass --repeat-results");
+                        });
+                    }
+                    Resume.clearHalts(log, log.selectHalted(partitions), policy);
+                }
                 case "set-aside" ->
                     SetAside.moveCopies(log, partitions, getApplicationDirectory(log), mayRepeatResults);
                 case "reseed" -> {
@@ -146,6 +156,10 @@ public final class RecoverCommand implements Callable<Integer> {
             log.printSummary();
         }
         return Main.SUCCESS;
+    }
+
+    private Optional<String> describeReplacement(DamagedLog log) {
+        return ApplicationFence.describeReplacement(connection, log.getTopics().applicationId());
     }
 
     private Path getApplicationDirectory(DamagedLog log) {

@@ -2,6 +2,7 @@ package dev.attest.faults.library;
 
 import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -54,7 +55,9 @@ class RestoreHistoryIT {
             assertThat(target.cutOver(backup).requireExitCode(2)).contains("end at offset 1");
             assertThat(target.cutOver(backup, "--start-from-group=ahead").requireExitCode(2))
                     .contains("end at offset 1");
-            target.cutOver(backup, "--accept-different-results").requireExitCode(0);
+            assertThat(target.cutOver(backup, "--accept-different-results").requireExitCode(2))
+                    .contains("--skip-results");
+            target.cutOver(backup, "--skip-results").requireExitCode(0);
         }
     }
 
@@ -164,6 +167,51 @@ class RestoreHistoryIT {
 
             assertThat(backup.readRows("ids", "partition_count")).containsExactly(List.of("1"));
             assertThat(backup.readNextOffsets()).isEqualTo(Map.of(0, 1L));
+        }
+    }
+
+    @Test
+    void importThatTimesOutBeforeItsFirstRowPreventsTheCutover() throws IOException {
+        try (var target = new MigratingApplication(cluster, directory, "waiting", "waiting", 1)) {
+            target.startWorker("--await-cutover");
+            target.importTotals("m,EUR,1000,5").requireExitCode(0);
+            target.stopWorker();
+            Path ids = Files.writeString(
+                    directory.resolve("unsent.csv"), "merchant_id,payment_id,timestamp_ms\nm,a," + START_MS);
+            target.runCommand("import", "--timeout=5s", "--progress-directory=" + directory, ids.toString())
+                    .requireExitCode(1);
+            target.startWorker("--await-cutover");
+
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("unsent.csv");
+            target.importFiles(List.of(ids)).requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+        }
+    }
+
+    @Test
+    void replacedApplicationResumesOnlyAfterItsSuccessorIsRemoved() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "replaced", "replaced", 1);
+                var target = new MigratingApplication(cluster, directory, "successor", "replaced", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover", "--output=replaced-output");
+            source.sendPayment(0, "m", "a", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            source.stopWorker();
+            ExportedState backup = source.exportState();
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            target.cutOver(backup).requireExitCode(0);
+
+            assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
+                    .contains("successor has replaced");
+            target.stopWorker();
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .untilAsserted(() ->
+                            target.getJob().runCommand("reset", "--execute").requireExitCode(0));
+            source.runRecover("resume");
+            source.startWorker();
+            source.sendPayment(0, "m", "b", 10);
+            assertThat(source.readResults(2).get(1)).contains("\"total_minor\":110,");
         }
     }
 
