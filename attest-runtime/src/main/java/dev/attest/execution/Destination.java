@@ -52,6 +52,13 @@ final class Destination {
         return (origin == null ? headers : new RecordHeaders(headers).add(origin.encodeHeader())).toArray();
     }
 
+    /** See {@link SourceCalls#checkStageRecord}. */
+    void checkOrder(long timestampMs) {
+        if (isStage) {
+            scope.checkStageRecord(topic, timestampMs);
+        }
+    }
+
     int selectPartition(byte @Nullable [] key) {
         if (isPartitionKept || key == null) {
             return taskPartition;

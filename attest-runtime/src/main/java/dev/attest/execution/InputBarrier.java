@@ -9,6 +9,7 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -50,6 +51,7 @@ final class InputBarrier {
     private @Nullable List<Request<Long>> ownEndOffsets;
     private long nextPollMs = Long.MIN_VALUE;
     private long nextWarningMs;
+    private long nextHandlerTimeMs = Long.MAX_VALUE;
 
     /** {@code limits} gives offsets that replace higher ends. */
     InputBarrier(
@@ -81,6 +83,11 @@ final class InputBarrier {
 
     boolean isInFirstRound() {
         return roundIndex == 0;
+    }
+
+    /** Returns the time of the first timer or window of a lower depth that any task had when a round passed. */
+    long getNextHandlerTimeMs() {
+        return nextHandlerTimeMs;
     }
 
     String describeWait() {
@@ -138,6 +145,14 @@ final class InputBarrier {
                 }
                 return false;
             }
+        }
+        if (round.handlerTimeMs() != NO_HANDLERS) {
+            nextHandlerTimeMs = endOffsets.getResult().keySet().stream()
+                    .map(committed::get)
+                    .filter(Objects::nonNull)
+                    .mapToLong(
+                            published -> HandlerTimes.parseMetadata(published).getNextTimeMs(round.depth()))
+                    .reduce(nextHandlerTimeMs, Math::min);
         }
         return true;
     }

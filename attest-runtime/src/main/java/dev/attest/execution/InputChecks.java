@@ -95,6 +95,19 @@ final class InputChecks {
         return timeMs;
     }
 
+    /** Like {@link #getUndisputedMergeTimeMs}, but the largest among the fetched records that need no wait. */
+    long findLatestFetchedTimeMs() {
+        long timeMs = getUndisputedMergeTimeMs();
+        long limitMs = queries.getBrokerTimeLowerBoundMs() + TaskTime.MAX_LEAD_MS;
+        for (int index = queue.getFirstIndex(); index < queue.getRecords().size(); index++) {
+            long timestampMs = queue.getRecords().getTimestamp(index);
+            if (timestampMs > timeMs && timestampMs <= limitMs && !jumps.isDisputed(timestampMs)) {
+                timeMs = timestampMs;
+            }
+        }
+        return timeMs;
+    }
+
     private void checkJump(long timestampMs) {
         if (jumps.isDisputed(timestampMs)) {
             brokerTime.discardAnswer();

@@ -120,6 +120,11 @@ final class InputRunner<K, V> {
         prepared.clear();
     }
 
+    /** Limits the deserialized records that the next discarded call wastes. */
+    void resetGroupSize() {
+        maxGroupRecords = 1;
+    }
+
     InputQueue getQueue() {
         return queue;
     }

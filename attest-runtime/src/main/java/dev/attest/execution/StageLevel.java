@@ -7,9 +7,9 @@ import dev.attest.runtime.Stall;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,25 +30,31 @@ final class StageLevel {
             List<SourceEnd> sourceEnds,
             InputBarrier barrier) {}
 
-    private record SourceEnd(InputRunner<?, ?> source, Request<Long> offset) {}
+    /** @param stableOffset the last stable offset before the barrier's creation; {@code offset} includes open transactions */
+    private record SourceEnd(InputRunner<?, ?> source, long stableOffset, Request<Long> offset) {}
 
     private final int depth;
     private final List<Stage> stages;
     private final StreamClocks clocks;
     private final SourceLimits limits;
-    private final Supplier<MergeGroup> sources;
+    private final MergeGroup sources;
+    private final BooleanSupplier areSourcesWaiting;
     private final LongFunction<InputBarrier> barriers;
     private List<Long> processedOffsets;
     private @Nullable Cycle cycle;
     private boolean hasPassedBarrier;
 
-    /** {@code sources} gives the inputs that are merged with the stages; {@code barriers} takes a cycle's time. */
+    /** The time of source records that wait for the handlers of a lower depth, or 0. */
+    private long requestedTimeMs;
+
+    /** {@code sources} are merged with the stages while {@code areSourcesWaiting}; {@code barriers} takes a cycle's time. */
     StageLevel(
             int depth,
             List<Stage> stages,
             StreamClocks clocks,
             SourceLimits limits,
-            Supplier<MergeGroup> sources,
+            MergeGroup sources,
+            BooleanSupplier areSourcesWaiting,
             LongFunction<InputBarrier> barriers,
             InputProgress progress) {
         this.depth = depth;
@@ -56,6 +62,7 @@ final class StageLevel {
         this.clocks = clocks;
         this.limits = limits;
         this.sources = sources;
+        this.areSourcesWaiting = areSourcesWaiting;
         this.barriers = barriers;
         processedOffsets = stages.stream()
                 .map(stage ->
@@ -71,12 +78,12 @@ final class StageLevel {
         return processedOffsets.get(stageIndex);
     }
 
-    /** Returns the largest stream time that a buffered record will cause, or 0. */
+    /** Returns the largest stream time that a buffered or waiting record will cause, or 0. */
     long getBufferedTimeMs() {
         return stages.stream()
                 .filter(stage -> stage.input().getMode() != InputMode.UNTIMED)
                 .mapToLong(stage -> stage.buffer().getMaxTimeMs())
-                .reduce(0, Math::max);
+                .reduce(requestedTimeMs, Math::max);
     }
 
     boolean isInCycle() {
@@ -128,14 +135,15 @@ final class StageLevel {
                         .mapToLong(stage -> stage.buffer().getMaxTimeMs())
                         .reduce(timeMs, Math::max),
                 listPositions(),
-                sources.get().listInputs().stream()
-                        .map(source -> new SourceEnd(source, source.requestEndOffset()))
+                sources.listInputs().stream()
+                        .map(source ->
+                                new SourceEnd(source, source.getQueue().getEndOffset(), source.requestEndOffset()))
                         .toList(),
                 barriers.apply(timeMs));
     }
 
     private long continueCycle(Cycle current, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
-        InputRunner<?, ?> source = sources.get().selectInput();
+        InputRunner<?, ?> source = areSourcesWaiting.getAsBoolean() ? sources.selectInput() : null;
         boolean isSourceRequired = !hasReachedSourceEnds(current);
         if (source == null && isSourceRequired) {
             return 0;
@@ -144,11 +152,23 @@ final class StageLevel {
         long stageTimeMs = stage == null ? StageBuffer.EMPTY : stage.buffer().getFirstTimeMs();
         long sourceTimeMs =
                 source == null ? StageBuffer.EMPTY : source.getChecks().getMergeTimeMs();
+        boolean isAfterHandler =
+                source != null && sourceTimeMs >= current.barrier().getNextHandlerTimeMs();
+        if (source != null && isAfterHandler && sourceTimeMs > requestedTimeMs) {
+            requestedTimeMs = source.getChecks().findLatestFetchedTimeMs();
+        }
+        // A record that the barrier does not cover waits for the next cycle.
+        isSourceRequired &= source != null && !isAfterHandler && wasStable(current, source);
         if (isSourceRequired || Math.min(stageTimeMs, sourceTimeMs) <= current.maxMergeTimeMs()) {
             if (source != null
                     && (stage == null
                             || sourceTimeMs < stageTimeMs
                             || (sourceTimeMs == stageTimeMs && source.isDeclaredBefore(stage.input())))) {
+                if (isAfterHandler) {
+                    // An untimed stage has later records, so this cycle cannot complete.
+                    endCycle();
+                    return 1;
+                }
                 return processRecord.applyAsLong(source);
             }
             return processFirst(Objects.requireNonNull(stage), processRecord);
@@ -157,10 +177,24 @@ final class StageLevel {
             dueWork.advanceTime(current.timeMs());
         } else {
             raiseProcessedOffsets(current.stageOffsets());
-            cycle = null;
-            hasPassedBarrier = false;
+            endCycle();
         }
         return 1;
+    }
+
+    private void endCycle() {
+        cycle = null;
+        hasPassedBarrier = false;
+    }
+
+    /** Returns whether the barrier is newer than the commit of the first record of {@code source}. */
+    private static boolean wasStable(Cycle current, InputRunner<?, ?> source) {
+        for (SourceEnd end : current.sourceEnds()) {
+            if (end.source().equals(source)) {
+                return source.getQueue().getFirstOffset() < end.stableOffset();
+            }
+        }
+        return false;
     }
 
     private static long processFirst(Stage stage, ToLongFunction<InputRunner<?, ?>> processRecord) {
@@ -184,8 +218,11 @@ final class StageLevel {
 
     /** Fills every source's queue, which moves its position past transaction markers. */
     private boolean hasSourceRecord() {
+        if (!areSourcesWaiting.getAsBoolean()) {
+            return false;
+        }
         boolean hasRecord = false;
-        for (InputRunner<?, ?> source : sources.get().listInputs()) {
+        for (InputRunner<?, ?> source : sources.listInputs()) {
             hasRecord |= source.getQueue().fill() && !limits.isReached(source);
         }
         return hasRecord;

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -40,8 +39,12 @@ final class StageOrder {
     private final List<InputRunner<?, ?>> sources;
     private final List<InputRunner<?, ?>> stages;
     private final List<InputRunner<?, ?>> bufferedStages;
-    private final MergeGroup mergedSources;
-    private final boolean areMergedSourcesAtDepth1;
+
+    /** The sources of depth 1. */
+    private final MergeGroup waitingSources;
+
+    private final boolean hasIndependentSource;
+    private final SourceCalls sourceCalls;
     private final SourceLimits limits;
     private final SourceOrder sourceOrder;
     private final HeldSources heldSources;
@@ -70,25 +73,24 @@ final class StageOrder {
         limits = new SourceLimits(listTopics(sources.stream()), context);
         sourceOrder = new SourceOrder(limits);
         heldSources = new HeldSources(sources, context.progress());
-        mergedSources = new MergeGroup(
-                sources.stream()
-                        .filter(source -> source.getMode() == InputMode.MERGED)
-                        .toList(),
-                inputs);
         // The stages need a source at depth 0, and a held one can depend on a merged one.
-        areMergedSourcesAtDepth1 = hasSource(InputMode.MERGED)
-                && (hasSource(InputMode.UNTIMED) || hasSource(InputMode.UNMERGED))
-                && !hasSource(InputMode.HELD);
-        scope.getTime().addDepths(stages.size() + (areMergedSourcesAtDepth1 ? 1 : 0), context.progress());
+        hasIndependentSource =
+                (hasSource(InputMode.UNTIMED) || hasSource(InputMode.UNMERGED)) && !hasSource(InputMode.HELD);
+        waitingSources = new MergeGroup(streamSources(1).toList(), inputs);
+        sourceCalls = new SourceCalls(waitingSources.listInputs(), stages, scope);
+        scope.setSourceCalls(sourceCalls);
+        scope.getTime().addDepths(countStageDepths(), context.progress());
         sharedTime = new SharedTime(countFeedingDepths(), listTopics(inputs.stream()), this::findLocalTimeMs, context);
 
-        sourceGroups.add(mergedSources);
-        steps.put(mergedSources, (dueWork, action) -> isMergedWithStages() ? 0 : runSources(mergedSources, action));
+        addSourceGroup(new MergeGroup(
+                streamSources(0)
+                        .filter(source -> source.getMode() == InputMode.MERGED)
+                        .toList(),
+                inputs));
+        addSourceGroup(waitingSources);
         for (InputRunner<?, ?> source : sources) {
             if (source.getMode() != InputMode.MERGED) {
-                MergeGroup group = new MergeGroup(List.of(source), inputs);
-                sourceGroups.add(group);
-                steps.put(group, (dueWork, action) -> runSources(group, action));
+                addSourceGroup(new MergeGroup(List.of(source), inputs));
             }
         }
         for (InputRunner<?, ?> stage : stages) {
@@ -105,13 +107,18 @@ final class StageOrder {
         addVersionedTables();
     }
 
+    private void addSourceGroup(MergeGroup group) {
+        sourceGroups.add(group);
+        steps.put(group, (dueWork, action) -> isAtDepth0(group) ? runSources(group, dueWork, action) : 0);
+    }
+
     private void addVersionedTables() {
         RowVersions versions = new RowVersions(
                 context.state().getKeyValueStore(StageBuffer.DEFINITION.name()), scope.getTransaction());
         Map<String, List<InputRunner<?, ?>>> inputsByStore = new LinkedHashMap<>();
-        for (InputRunner<?, ?> source : mergedSources.listInputs()) {
+        for (InputRunner<?, ?> source : sources) {
             KeyValueSpec<?, ?> table = source.getBinding().findMaterializedStore();
-            if (table != null) {
+            if (table != null && source.getMode() == InputMode.MERGED) {
                 inputsByStore
                         .computeIfAbsent(StoreLayout.getName(table), name -> new ArrayList<>())
                         .add(source);
@@ -158,14 +165,21 @@ final class StageOrder {
                 levelStages,
                 clocks,
                 limits,
-                () -> depth == 1 && isMergedWithStages() ? mergedSources : group,
+                depth == 1 ? waitingSources : group,
+                () -> !isAtDepth0(waitingSources),
                 timeMs -> createBarrier(depth, timeMs),
                 context.progress());
         levels.add(level);
         steps.put(group, (dueWork, action) -> {
             clocks.setDepth(depth);
-            return level.runStep(() -> depth > 0 || hasTimedSourceAtDepth0() ? findLatestTimeMs() : 0, dueWork, action);
+            return level.runStep(() -> findTargetTimeMs(depth, dueWork), dueWork, action);
         });
+    }
+
+    /** Without a timed source, depth 0 needs a cycle only to run its handlers before depth 1 passes them. */
+    private long findTargetTimeMs(int depth, Scheduler dueWork) {
+        long timeMs = findLatestTimeMs();
+        return depth > 0 || hasTimedSourceAtDepth0() || dueWork.findNextHandlerTimeMs(0) <= timeMs ? timeMs : 0;
     }
 
     /**
@@ -176,7 +190,7 @@ final class StageOrder {
         List<InputBarrier.Round> rounds = new ArrayList<>();
         for (int lower = 0; lower < depth; lower++) {
             boolean runsHandlers = hasHandlers() && (lower > 0 || hasTimedSourceAtDepth0());
-            long handlerTimeMs = runsHandlers && lower < sharedTime.getDepthCount() ? timeMs : InputBarrier.NO_HANDLERS;
+            long handlerTimeMs = lower < sharedTime.getDepthCount() ? timeMs : InputBarrier.NO_HANDLERS;
             rounds.add(new InputBarrier.Round(
                     listTopics(Stream.concat(streamSources(lower), lower == 0 ? Stream.empty() : stages.stream())),
                     lower,
@@ -197,15 +211,26 @@ final class StageOrder {
 
     /** Returns the number of depths, from 0 on, whose handlers can write records of a higher depth. */
     private int countFeedingDepths() {
-        boolean hasProcessorAtDepth1 =
-                streamSources(1).anyMatch(source -> source.getBinding().findMaterializedStore() == null);
-        int depthCount = stages.size() + (hasProcessorAtDepth1 ? 1 : 0);
-        return hasHandlers() && (depthCount > 1 || hasTimedSourceAtDepth0()) ? depthCount : 0;
+        return hasHandlers() ? countStageDepths() : 0;
     }
 
+    /** Returns the highest depth that a stage's record can have. */
+    private int countStageDepths() {
+        return stages.size() + (waitingSources.listInputs().isEmpty() ? 0 : 1);
+    }
+
+    /** A {@code materialize} input need not wait, because it is a {@link VersionedTable}. */
     private Stream<InputRunner<?, ?>> streamSources(int depth) {
         return sources.stream()
-                .filter(source -> depth == (areMergedSourcesAtDepth1 && source.getMode() == InputMode.MERGED ? 1 : 0));
+                .filter(source -> depth
+                        == (isMergedBesideIndependentSource(source)
+                                        && source.getBinding().findMaterializedStore() == null
+                                ? 1
+                                : 0));
+    }
+
+    private boolean isMergedBesideIndependentSource(InputRunner<?, ?> source) {
+        return hasIndependentSource && source.getMode() == InputMode.MERGED;
     }
 
     private boolean hasSource(InputMode mode) {
@@ -213,21 +238,16 @@ final class StageOrder {
     }
 
     private boolean hasTimedSourceAtDepth0() {
-        return streamSources(0).anyMatch(source -> source.getMode() != InputMode.UNTIMED);
+        for (InputRunner<?, ?> source : sources) {
+            if (source.getMode() != InputMode.UNTIMED && !isMergedBesideIndependentSource(source)) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** Tables do not wait for a stage if a source of that stage reads them. */
-    private boolean isMergedWithStages() {
-        Set<String> names = scope.getStoreNamesOfDepth0();
-        boolean isRead = false;
-        for (InputRunner<?, ?> source : mergedSources.listInputs()) {
-            if (!source.getBinding().isTable()) {
-                return areMergedSourcesAtDepth1;
-            }
-            KeyValueSpec<?, ?> table = source.getBinding().findMaterializedStore();
-            isRead |= table == null ? !names.isEmpty() : names.contains(table.name());
-        }
-        return areMergedSourcesAtDepth1 && !isRead;
+    private boolean isAtDepth0(MergeGroup sourceGroup) {
+        return !sourceGroup.equals(waitingSources) || sourceCalls.areTablesAtDepth0();
     }
 
     private static List<String> listTopics(Stream<InputRunner<?, ?>> inputs) {
@@ -261,8 +281,11 @@ final class StageOrder {
                 .ifPresentOrElse(StageBuffer::removeFirst, abandonedStages::removeFirst);
     }
 
-    private long runSources(MergeGroup group, ToLongFunction<InputRunner<?, ?>> processRecord) {
+    private long runSources(MergeGroup group, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
         clocks.setDepth(0);
+        if (sourceCalls.runRequiredHandler(dueWork)) {
+            return 1;
+        }
         boolean isStopped = context.queries().isDraining()
                 && !group.isNeededToDrain()
                 && group.listInputs().stream().allMatch(limits::isReached);
@@ -271,12 +294,11 @@ final class StageOrder {
             return 0;
         }
         for (MergeGroup other : sourceGroups) {
-            boolean isAtDepth0 = !other.equals(mergedSources) || !isMergedWithStages();
-            if (isAtDepth0 && !other.equals(group) && !sourceOrder.admitFirstRecord(source, other)) {
+            if (isAtDepth0(other) && !other.equals(group) && !sourceOrder.admitFirstRecord(source, other)) {
                 return 0;
             }
         }
-        return processRecord.applyAsLong(source);
+        return sourceCalls.processRecord(source, dueWork, processRecord);
     }
 
     private long bufferRecord(MergeGroup group) {

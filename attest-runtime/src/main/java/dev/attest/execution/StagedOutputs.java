@@ -71,6 +71,7 @@ final class StagedOutputs extends RecordTransaction.Participant {
         long contentBytes = PackedRecords.computeContentBytes(key, value, headerArray);
         destination.checkRecord(key, contentBytes);
         destination.checkTimestamp(timestampMs);
+        destination.checkOrder(timestampMs);
         if (!records.hasUnmarkedRecords()) {
             transaction.enlist(this);
         }

@@ -27,12 +27,10 @@ import dev.attest.runtime.Stall;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,6 @@ final class TaskScope implements TaskContext {
     private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final Map<String, Handover> handoversByTopic = new HashMap<>();
-    private final Set<String> storeNamesOfDepth0 = new HashSet<>();
     private final List<String> inputTopics;
     private final TypedStores stores;
     private final TaskTime time;
@@ -58,6 +55,7 @@ final class TaskScope implements TaskContext {
     private boolean isInAuxiliaryCall;
     private boolean isRemovalApplied;
     private @Nullable InputChecks currentInput;
+    private @Nullable SourceCalls sourceCalls;
     private @Nullable Request<Long> brokerTimeRequest;
     private @Nullable PendingAnswerException brokerTimeWait;
     private @Nullable PendingAnswerException answeredWait;
@@ -137,14 +135,13 @@ final class TaskScope implements TaskContext {
 
     @Override
     public <K, V> KeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec) {
-        if (time.getClocks().getDepth() == 0) {
-            storeNamesOfDepth0.add(spec.name());
-        }
+        recordLookup(spec);
         return stores.openKeyValueStore(spec);
     }
 
     @Override
     public <K, M> WindowedSet<K, M> getWindowedSet(WindowedSetSpec<K, M> spec) {
+        recordLookup(spec);
         StoreDefinition definition = stores.getDefinition(spec.name(), StoreDefinition.Kind.WINDOWED_SET);
         return new TypedWindowedSet<>(
                 membersByName.computeIfAbsent(
@@ -206,9 +203,21 @@ final class TaskScope implements TaskContext {
         time.endRecord();
     }
 
-    /** Returns the key-value stores that calls of {@linkplain StreamClocks depth} 0 have looked up. */
-    Set<String> getStoreNamesOfDepth0() {
-        return storeNamesOfDepth0;
+    void setSourceCalls(SourceCalls calls) {
+        sourceCalls = calls;
+    }
+
+    private void recordLookup(StoreSpec store) {
+        if (sourceCalls != null) {
+            sourceCalls.recordLookup(store.name(), currentInput);
+        }
+    }
+
+    /** See {@link SourceCalls#checkStageRecord}. */
+    void checkStageRecord(String topic, long timestampMs) {
+        if (sourceCalls != null) {
+            sourceCalls.checkStageRecord(topic, timestampMs);
+        }
     }
 
     /** Returns the index of {@code topic} among the declared inputs, or -1. */

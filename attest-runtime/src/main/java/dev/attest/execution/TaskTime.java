@@ -129,6 +129,11 @@ public final class TaskTime {
         minVisibleTimeMs = pendingTimeMs;
     }
 
+    /** Returns the current record's timestamp if that is valid and does not advance stream time, and else 0. */
+    long getUntimedTimestampMs() {
+        return isRecordUntimed ? untimedTimestampMs : 0;
+    }
+
     void beginRecordWithInvalidTimestamp(boolean isUntimed, long brokerTimeMs) {
         isRecordUntimed = isUntimed;
         untimedTimestampMs = 0;

@@ -41,8 +41,13 @@ public record HandlerTimes(long latestTimeMs, List<Long> nextTimesMs) {
                 .collect(Collectors.joining(","));
     }
 
+    /** Returns the time of the first timer or window of the depths up to {@code depth}, or {@link Long#MAX_VALUE}. */
+    public long getNextTimeMs(int depth) {
+        return depth < nextTimesMs.size() ? nextTimesMs.get(depth) : Long.MAX_VALUE;
+    }
+
     /** Returns whether {@code timeMs} makes a timer or window of the depths up to {@code depth} due. */
     public boolean hasDueHandler(int depth, long timeMs) {
-        return depth < nextTimesMs.size() && nextTimesMs.get(depth) <= timeMs;
+        return getNextTimeMs(depth) <= timeMs;
     }
 }

@@ -1,0 +1,101 @@
+package dev.attest.execution;
+
+import dev.attest.api.InputMode;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the processors of depth 0 under a {@link StageOrder}, and repeats a call whose store lookups or stage records show
+ * that other work must precede it.
+ */
+final class SourceCalls {
+    private static final long NO_TIME = Long.MIN_VALUE;
+
+    private final PendingAnswerException repetition = new PendingAnswerException("earlier work", () -> true);
+    private final SharedStores sharedStores = new SharedStores();
+    private final TaskScope scope;
+    private final List<InputRunner<?, ?>> declaredTables;
+    private final List<String> timedStages;
+
+    /** Not null during {@link #processRecord}. */
+    private @Nullable Scheduler scheduler;
+
+    private long requiredTimeMs = NO_TIME;
+
+    /** {@code waitingSources} are the sources of depth 1. They can move to depth 0 only if all are tables. */
+    SourceCalls(List<InputRunner<?, ?>> waitingSources, List<InputRunner<?, ?>> stages, TaskScope scope) {
+        this.scope = scope;
+        declaredTables =
+                waitingSources.stream().allMatch(source -> source.getBinding().isTable()) ? waitingSources : List.of();
+        timedStages = stages.stream()
+                .filter(stage -> stage.getMode() != InputMode.UNTIMED)
+                .map(InputRunner::getTopic)
+                .toList();
+    }
+
+    /** See {@link SharedStores#areTablesAtDepth0}. */
+    boolean areTablesAtDepth0() {
+        return sharedStores.areTablesAtDepth0();
+    }
+
+    /** Returns the units of work of {@code action}, or 1 if the first record of {@code source} must be repeated. */
+    long processRecord(InputRunner<?, ?> source, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> action) {
+        scheduler = dueWork;
+        try {
+            return action.applyAsLong(source);
+        } catch (PendingAnswerException e) {
+            if (!e.equals(repetition)) {
+                throw e;
+            }
+            source.resetGroupSize();
+            return 1;
+        } finally {
+            scheduler = null;
+        }
+    }
+
+    /** Runs one handler of depth 0 that must precede a repeated call, and returns whether there was one. */
+    boolean runRequiredHandler(Scheduler dueWork) {
+        if (requiredTimeMs == NO_TIME) {
+            return false;
+        }
+        long handlerTimeMs = dueWork.findNextHandlerTimeMs(0);
+        if (handlerTimeMs > requiredTimeMs) {
+            requiredTimeMs = NO_TIME;
+            return false;
+        }
+        dueWork.advanceTime(handlerTimeMs);
+        return true;
+    }
+
+    /** {@code input} is null outside a record's call. A discarded call runs to its end, which shows its other lookups. */
+    void recordLookup(String storeName, @Nullable InputChecks input) {
+        if (declaredTables.isEmpty()) {
+            return;
+        }
+        boolean isTableCall =
+                declaredTables.stream().anyMatch(table -> table.getChecks().equals(input));
+        if ((isTableCall || scope.getTime().getClocks().getDepth() == 0)
+                && sharedStores.recordLookup(storeName, isTableCall)
+                && scheduler != null
+                && input != null) {
+            var unused = scope.getTransaction().interruptCall(repetition);
+        }
+    }
+
+    /**
+     * Ends an untimed record's call if its stage record will make a handler of depth 0 due. A stage keeps the order of
+     * emission, so that handler's records would otherwise be late ({@code journal/depth-0-handlers.md}).
+     */
+    void checkStageRecord(String topic, long timestampMs) {
+        long timeMs = Math.min(timestampMs, scope.getTime().getUntimedTimestampMs());
+        if (scheduler != null
+                && timeMs > 0
+                && scheduler.findNextHandlerTimeMs(0) <= timeMs
+                && timedStages.contains(topic)) {
+            requiredTimeMs = timeMs;
+            throw scope.getTransaction().interruptCall(repetition);
+        }
+    }
+}
