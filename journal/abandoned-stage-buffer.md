@@ -4,8 +4,8 @@
 
 **Cause.** The buffer outlived the topic.
 
-**Fix.** A version without the stage marks its buffer, and a version with a new topic of that name empties it first. The advice to delete the topic names the buffered records.
+**Fix.** A version with a new topic of that name empties the buffer first. The advice to delete the topic names the buffered records.
 
 **Test.** `StageRollbackTest`.
 
-**Cost.** None. A task that has committed nothing without the stage still processes its buffer.
+**Cost.** None. The first fix missed [idle tasks](abandoned-stage-buffer-of-idle-task.md).

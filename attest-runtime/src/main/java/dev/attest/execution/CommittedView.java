@@ -5,6 +5,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.ReadOnlyKeyValueStore;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
@@ -51,7 +52,9 @@ final class CommittedView implements CommittedState {
     public SortedMap<String, Long> getInputOffsets() {
         access.checkAccess();
         SortedMap<String, Long> offsets = new TreeMap<>();
-        progress.positions().forEach((topic, position) -> offsets.put(topic, position.offset()));
+        progress.positions()
+                .keySet()
+                .forEach(topic -> offsets.put(topic, StageOffsets.getProcessedOffset(progress, topic)));
         return offsets;
     }
 

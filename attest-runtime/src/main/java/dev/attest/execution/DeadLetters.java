@@ -46,7 +46,8 @@ public final class DeadLetters {
                 sink.writeRecord(
                         record.key(),
                         record.value(),
-                        describeFailure(new RecordHeaders(record.headers()), record, cause));
+                        describeFailure(
+                                new RecordHeaders(record.headers()).remove(StageOrigin.HEADER_KEY), record, cause));
                 return;
             } catch (RecordTooLargeException e) {
                 omission = e.getMessage();

@@ -2,7 +2,9 @@ package dev.attest.execution;
 
 import dev.attest.api.InputMode;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Interleaves a task's independent sources by timestamp. A {@link StageBuffer} keeps the task's order of emission, so a
@@ -14,29 +16,33 @@ final class SourceOrder {
     private final SourceLimits limits;
     private final Map<SourcePair, CoveringRequest<Long>> endOffsets = new HashMap<>();
 
+    /** The groups for which any source can be waiting. */
+    private final Set<MergeGroup> awaitedGroups = new LinkedHashSet<>();
+
     SourceOrder(SourceLimits limits) {
         this.limits = limits;
     }
 
     /** Returns whether no record of {@code otherGroup} must precede the first record of {@code source}. */
     boolean admitFirstRecord(InputRunner<?, ?> source, MergeGroup otherGroup) {
+        awaitedGroups.add(otherGroup);
         if (otherGroup.isReplayActive()) {
             return true;
         }
         for (InputRunner<?, ?> other : otherGroup.listInputs()) {
-            if (!limits.isReached(other) && mustWait(source, other, otherGroup)) {
+            if (!limits.isReached(other) && mustWait(source, other)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean mustWait(InputRunner<?, ?> source, InputRunner<?, ?> other, MergeGroup otherGroup) {
+    private boolean mustWait(InputRunner<?, ?> source, InputRunner<?, ?> other) {
         InputQueue queue = other.getQueue();
         if (queue.fill()) {
-            // The earlier record can itself be waiting for a priority input.
-            return other.getChecks().getMergeTimeMs() < source.getChecks().getMergeTimeMs()
-                    && (source.getMode() != InputMode.PRIORITY || otherGroup.selectInput() != null);
+            long otherTimeMs = other.getChecks().getMergeTimeMs();
+            return otherTimeMs < source.getChecks().getMergeTimeMs()
+                    && (source.getMode() != InputMode.PRIORITY || !hasGatedRecord(otherTimeMs));
         }
         if (!queue.hasReached(0)) {
             // The handover is pending, and a record of source can complete it.
@@ -47,5 +53,19 @@ final class SourceOrder {
                 absent -> new CoveringRequest<>(
                         source.getQueue(), "the end of topic " + other.getTopic(), () -> queue.requestEndOffset(null)));
         return !queue.hasReached(endOffset.requireAnswer());
+    }
+
+    /** Returns whether a record up to {@code timeMs} can be waiting for a priority input. All later ones wait for it. */
+    private boolean hasGatedRecord(long timeMs) {
+        for (MergeGroup group : awaitedGroups) {
+            for (InputRunner<?, ?> input : group.listInputs()) {
+                if (input.getQueue().fill()
+                        && input.getChecks().getMergeTimeMs() <= timeMs
+                        && group.selectInput() == null) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 }

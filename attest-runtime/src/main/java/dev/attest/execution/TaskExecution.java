@@ -421,7 +421,7 @@ final class TaskExecution implements Execution {
         }
         SortedMap<String, String> attributes = new TreeMap<>(drainedProgress.attributes());
         scope.prepareSeal(attributes);
-        StageOffsets.markRemovedStages(topic -> scope.findInputIndex(topic) >= 0, attributes);
+        inputs.forEach(input -> StageOffsets.markRemovedStage(drainedProgress, input.getTopic(), attributes));
         if (stageOrder != null) {
             stageOrder.saveAttributes(attributes);
         }

@@ -5,7 +5,6 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -38,18 +37,16 @@ public final class StageOffsets {
         return progress.attributes().containsKey(ATTRIBUTE_PREFIX + topic);
     }
 
-    /** Marks the stages that have buffered records but do not satisfy {@code isInput}. */
-    public static void markRemovedStages(Predicate<String> isInput, Map<String, String> attributes) {
-        for (String name : List.copyOf(attributes.keySet())) {
-            if (name.startsWith(ATTRIBUTE_PREFIX) && !isInput.test(name.substring(ATTRIBUTE_PREFIX.length()))) {
-                attributes.put(REMOVED_PREFIX + name.substring(ATTRIBUTE_PREFIX.length()), "1");
-            }
+    /** Keeps {@link #hasAbandonedRecords} true in the commits that discard those records. */
+    public static void markRemovedStage(InputProgress progress, String topic, Map<String, String> attributes) {
+        if (hasAbandonedRecords(progress, topic)) {
+            attributes.put(REMOVED_PREFIX + topic, "1");
         }
     }
 
     /** Returns whether the stage's buffered records are those of a topic that was deleted to remove the stage. */
     public static boolean hasAbandonedRecords(InputProgress progress, String topic) {
-        return progress.attributes().containsKey(REMOVED_PREFIX + topic)
+        return (hasUnprocessedRecords(progress, topic) || progress.attributes().containsKey(REMOVED_PREFIX + topic))
                 && !progress.positions().containsKey(topic);
     }
 

@@ -2,13 +2,17 @@ package dev.attest.testkit;
 
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.CommittedState;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
@@ -25,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The buffer of a repartition stage neither loses nor reorders a task's records. */
 class StageBufferTest {
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
+    private static final String STAGE_TOPIC = STAGE.resolveName(TestDriver.APPLICATION_ID);
     private static final Topic<String, String> SECOND_INPUT = Fixtures.createTopic("second-input");
     private static final KeyValueSpec<String, Long> COUNTS = KeyValueSpec.of("counts", Serdes.String(), Serdes.Long());
 
@@ -66,6 +71,47 @@ class StageBufferTest {
         driver.send(first, "key", "", 5);
         driver.send(second, "key", "", 5);
         assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("1", "2");
+    }
+
+    @Test
+    void priorityInputDoesNotWaitForASourceThatWaitsForAGatedRecord() {
+        Deployment deployment = new Deployment(1, "input", "second-input", "rules", "output", STAGE_TOPIC);
+        deployment.deploy(
+                createForwarding(InputMode.MERGED)
+                        .addInput(SECOND_INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                        .addInput(Fixtures.createTopic("rules"), InputMode.PRIORITY, Processors.forward(OUTPUT))
+                        .build(),
+                0);
+        int roundCount = 20;
+        for (int round = 0; round < roundCount; round++) {
+            // Each round has another delay between the record that passes its gate and the other two.
+            deployment.sendToAll("input", "second", 10L * round + 2);
+            deployment.scheduler.runFor(round);
+            deployment.sendToAll("rules", "rule", 10L * round + 3);
+            deployment.sendToAll("second-input", "first", 10L * round + 1);
+            deployment.scheduler.runFor(1_000);
+        }
+        deployment.settle();
+
+        assertThat(countResults(deployment)).isEqualTo(3 * roundCount * Deployment.TASK_COUNT);
+    }
+
+    @Test
+    void inputOffsetOfAStageExcludesItsBufferedRecords() {
+        TestDriver driver = new TestDriver(
+                createForwarding(InputMode.MERGED)
+                        .addInput(SECOND_INPUT, InputMode.UNTIMED, task -> record -> {
+                            throw new IllegalStateException("planned failure");
+                        })
+                        .build(),
+                2);
+        int receiver = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), 2);
+        driver.sendToPartition(SECOND_INPUT, 1 - receiver, "key", "", 1);
+        driver.sendToPartition(INPUT, receiver, "key", "", 1);
+        assertThatThrownBy(driver::processInput).isInstanceOf(TaskHaltedException.class);
+
+        assertThat(driver.readCommitted(receiver, CommittedState::getInputOffsets))
+                .containsEntry(STAGE_TOPIC, 0L);
     }
 
     private static Processor<String, String> emitCounts(TaskContext task) {

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StageRollbackTest {
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
     private static final String STAGE_TOPIC = STAGE.resolveName(TestDriver.APPLICATION_ID);
+    private static final TimerSpec<String> UNUSED_TIMERS = TimerSpec.of("unused", Serdes.String());
     private static final Application DIRECT = Application.builder()
             .addOutput(OUTPUT)
             .addInput(INPUT, Processors.forward(OUTPUT))
@@ -39,7 +40,7 @@ class StageRollbackTest {
 
     private static final Application BUFFERED = Application.builder()
             .addOutput(OUTPUT)
-            .addTimers(TimerSpec.of("unused", Serdes.String()), task -> (key, timeMs) -> {})
+            .addTimers(UNUSED_TIMERS, task -> (key, timeMs) -> {})
             .addInput(INPUT, InputMode.MERGED, Processors.forward(STAGE))
             .addRepartition(STAGE, Processors.forward(OUTPUT))
             .build();
@@ -128,6 +129,33 @@ class StageRollbackTest {
 
         deployment.cluster.createTopic(STAGE_TOPIC, Deployment.TASK_COUNT, 1 << 20);
         deployment.deploy(BUFFERED, 0, 1);
+        sendRecords();
+        deployment.settle();
+
+        assertEveryResult();
+    }
+
+    @Test
+    void bufferedRecordsOfADeletedTopicDoNotReturnAfterAnIdleRollback() {
+        Application failing = Application.builder()
+                .addOutput(OUTPUT)
+                .addTimers(UNUSED_TIMERS, task -> (key, timeMs) -> {})
+                .addInput(INPUT, InputMode.MERGED, Processors.forward(STAGE))
+                .addRepartition(STAGE, task -> record -> {
+                    throw new IllegalStateException("planned failure");
+                })
+                .build();
+        deployment.deploy(DIRECT, 0);
+        deployment.deploy(failing, 0);
+        deployment.sendToAll("input", "abandoned", 0);
+        deployment.settle();
+        deployment.deploy(DIRECT, 0);
+        deployment.cluster.deleteTopic(STAGE_TOPIC);
+        deployment.scheduler.runFor(120_000);
+        assertThat(deployment.countRunningTasks(0)).isEqualTo(Deployment.TASK_COUNT);
+
+        deployment.cluster.createTopic(STAGE_TOPIC, Deployment.TASK_COUNT, 1 << 20);
+        deployment.deploy(BUFFERED, 0);
         sendRecords();
         deployment.settle();
 
