@@ -9,3 +9,5 @@ Found by an independent model tester: with an fsync of 150 ms, 30 returning dama
 **Cost.** A rebuild searches for its start a second time. Wipes share the background threads with checkpoints. Applying the first commit of a reseed still wipes on the task's thread.
 
 **Tests.** `DiskIsolationTest#wipeSyncsNothingOnTheTaskThread` and `#nextOpenFinishesAnInterruptedWipe`.
+
+**Open.** An independent model tester of this fix measured 5.6 s with deletions of 150 ms (`#wipeDeletesNothingOnTheTaskThread`). Moving the manifest's deletion into the job was not tried: a store that closes first would then reopen a state that its copy has given up.

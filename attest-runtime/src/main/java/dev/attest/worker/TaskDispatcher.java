@@ -54,9 +54,11 @@ final class TaskDispatcher {
     /** Creates the tasks of the copies on disk and of the placements read so far. */
     void start() {
         int taskCount = context.monitor().getChangelog().getPartitionCount();
-        Stream.concat(
-                        context.directory().listPartitions().stream(),
-                        context.directory().listUnfinishedTransfers().stream())
+        Stream.of(
+                        context.directory().listPartitions(),
+                        context.directory().listUnfinishedTransfers(),
+                        context.directory().listPartitionsWithData())
+                .flatMap(List::stream)
                 .distinct()
                 .filter(partition -> partition < taskCount)
                 .forEach(partition -> createSlot(partition, loops.get(partition % loops.size())));

@@ -25,6 +25,9 @@ public interface StateDirectory extends AutoCloseable {
     /** Returns the partitions that have files of an unfinished transfer, in ascending order. {@link #openTask} keeps these. */
     List<Integer> listUnfinishedTransfers();
 
+    /** Returns the partitions that have data files, which can remain from an interrupted wipe, in ascending order. */
+    List<Integer> listPartitionsWithData();
+
     /** Deletes the files of an unfinished transfer, if any. The task's store may be open. */
     void deleteReceivedFiles(int partition);
 

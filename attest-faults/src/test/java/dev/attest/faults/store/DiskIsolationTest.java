@@ -3,6 +3,7 @@ package dev.attest.faults.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
@@ -161,6 +162,21 @@ class DiskIsolationTest {
             assertThat(operations).isEmpty();
             assertThat(process.store.getLastCommit()).isNull();
             assertThat(fileSystem.listDirectory(StoreProcess.TASK_DIRECTORY)).isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug("deletions on the task's thread")
+    void wipeDeletesNothingOnTheTaskThread() {
+        SimulatedFileSystem fileSystem = PopulatedDisk.create(1).disk().mount();
+        try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 2)) {
+            process.drainBackgroundWork();
+            List<Operation> operations = new ArrayList<>();
+            fileSystem.setFault((operation, path) -> operations.add(operation));
+
+            process.store.startWipe();
+
+            assertThat(operations).as("deletions on the task's thread").doesNotContain(Operation.DELETE);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.attest.store.StoreException;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
+import dev.attest.store.io.FileReference;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.MemoryPool;
 import java.io.Closeable;
@@ -82,12 +83,20 @@ public final class LockedStateDirectory implements StateDirectory {
 
     @Override
     public List<Integer> listPartitions() {
-        return TaskDirectory.listPartitions(shared.fileSystem(), path, Manifest.FILE_NAME);
+        return TaskDirectory.listPartitions(shared.fileSystem(), path, Manifest.FILE_NAME::equals);
     }
 
     @Override
     public List<Integer> listUnfinishedTransfers() {
-        return TaskDirectory.listPartitions(shared.fileSystem(), path, TaskDirectory.OFFER_FILE_NAME);
+        return TaskDirectory.listPartitions(shared.fileSystem(), path, TaskDirectory.OFFER_FILE_NAME::equals);
+    }
+
+    @Override
+    public List<Integer> listPartitionsWithData() {
+        return TaskDirectory.listPartitions(
+                shared.fileSystem(),
+                path,
+                name -> name.endsWith(FileReference.SUFFIX) || name.endsWith(SmallFiles.TEMPORARY_SUFFIX));
     }
 
     @Override

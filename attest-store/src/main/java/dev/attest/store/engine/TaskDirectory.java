@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +48,14 @@ final class TaskDirectory {
         path = applicationDirectory.resolve(Integer.toString(partition));
     }
 
-    /** Returns the partitions whose directories contain {@code fileName}. */
-    static List<Integer> listPartitions(FileSystem fileSystem, Path applicationDirectory, String fileName) {
+    /** Returns the partitions whose directories contain a file whose name satisfies {@code isMatch}. */
+    static List<Integer> listPartitions(FileSystem fileSystem, Path applicationDirectory, Predicate<String> isMatch) {
         List<Integer> partitions = new ArrayList<>();
         try {
             for (String name : fileSystem.listDirectory(applicationDirectory)) {
                 if (name.matches("0|[1-9][0-9]{0,8}")
-                        && fileSystem
-                                .listDirectory(applicationDirectory.resolve(name))
-                                .contains(fileName)) {
+                        && fileSystem.listDirectory(applicationDirectory.resolve(name)).stream()
+                                .anyMatch(isMatch)) {
                     partitions.add(Integer.parseInt(name));
                 }
             }

@@ -40,7 +40,7 @@ public final class TaskInspector {
 
     /** Returns the partitions that have a manifest, in ascending order. */
     public List<Integer> listPartitions() {
-        return TaskDirectory.listPartitions(fileSystem, applicationDirectory, Manifest.FILE_NAME);
+        return TaskDirectory.listPartitions(fileSystem, applicationDirectory, Manifest.FILE_NAME::equals);
     }
 
     /** Checks the manifest and the length and footer of each file, and accepts any cluster ID and topic ID. */
