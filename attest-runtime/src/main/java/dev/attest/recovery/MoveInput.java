@@ -4,6 +4,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.execution.TableFreshness;
 import dev.attest.log.InputGaps;
 import dev.attest.program.RecordFingerprints;
+import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
@@ -78,8 +79,7 @@ public final class MoveInput {
                 .getDefinition();
         definition.topics().keySet().stream().filter(definition::isInput).forEach(topic -> {
             TopicPartition input = new TopicPartition(topic, table.partition());
-            InputPosition position = progress.positions().get(topic);
-            long offset = position == null ? 0 : Math.max(0, position.offset());
+            long offset = Math.max(0, StageOffsets.getProcessedOffset(progress, topic));
             if (!input.equals(table) && InputProbe.getOffsets(log, input).end() > offset) {
                 throw new IllegalStateException("the unprocessed records of " + input + " can need rows of " + table
                         + " that compaction has removed. Pass --skip-results to process them without those rows");

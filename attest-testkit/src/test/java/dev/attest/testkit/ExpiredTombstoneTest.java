@@ -387,6 +387,29 @@ class ExpiredTombstoneTest {
 
     @Test
     void stageRecordOfAnotherTaskJoinsNoPartialVersion() {
+        haltAtOverwrittenRow(createStageJoin());
+        moveInput(ResultPolicy.EXACT);
+        deployment.cluster.append(new ProducerRecord<>("input", 1, 1L, new byte[1], new byte[1]));
+        resumeTask();
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(deployment.readValues("output", 0)).isEmpty();
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("stage-0", "--skip-results");
+    }
+
+    @Test
+    void bufferedStageRecordCountsAsABacklog() {
+        Application application = createStageJoin();
+        deployment.cluster.append(new ProducerRecord<>("input", 1, 1L, new byte[1], new byte[1]));
+        // The open transaction keeps the stage's record in the buffer of task 0.
+        deployment.cluster.beginTransaction().append(new ProducerRecord<>("input", 1, 1L, new byte[1], new byte[1]));
+        haltAtOverwrittenRow(application);
+
+        assertThatThrownBy(() -> moveInput(ResultPolicy.EXACT)).hasMessageContainingAll("stage-0", "--skip-results");
+    }
+
+    /** Creates the topic of a stage that joins all input with the table of task 0. */
+    private Application createStageJoin() {
         Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
         deployment.cluster.createTopics(
                 new Topics(
@@ -403,21 +426,14 @@ class ExpiredTombstoneTest {
                         == 0)
                 .findFirst()
                 .orElseThrow();
-        haltAtOverwrittenRow(createTableBuilder()
+        return createTableBuilder()
                 .addTimers(TimerSpec.of("unused", Serdes.String()), task -> (timerKey, timeMs) -> {})
                 .addInput(
                         INPUT,
                         InputMode.MERGED,
                         task -> record -> task.getOutput(stage).emit(key, ""))
                 .addRepartition(stage, task -> record -> emitRows(task))
-                .build());
-        moveInput(ResultPolicy.EXACT);
-        deployment.cluster.append(new ProducerRecord<>("input", 1, 1L, new byte[1], new byte[1]));
-        resumeTask();
-        deployment.scheduler.runFor(60_000);
-
-        assertThat(deployment.readValues("output", 0)).isEmpty();
-        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("stage-0", "--skip-results");
+                .build();
     }
 
     @Test
