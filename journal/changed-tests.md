@@ -66,9 +66,6 @@ An independent model reviewer read these changes, and ran none of the old tests.
 - 51bd3f92: after seed 427 failed, the simulated operator confirmed `--results-match` without a check. In that seed, the task's position was 766 and its results ended at 765, with a transaction marker in between. The mirror had a further payment, no markers and no changelog, so the command could not exclude that this payment had offset 765 and had lost its result. The refusal is right, and about 1 in 80 mirror seeds reaches it. The operator now confirms only if the position is past the last result, the mirror has a further record, and the refusal names those two offsets. A lookup of that payment's ID in the state could avoid most such refusals, but not those for a duplicate; it was not tried.
 - `ChaosIT`: after one long hang, no later round required held records to recover unattended. 954d7d2d permits a retry only in a round with an abandoned call.
 - `OrdersModel` accepted a buffered sale's time without an upper bound. Each line's time must now be one that some task has reached (`ReachedTimes`). A stage's time that is 1 ms too high fails it.
-
-**Weaker, and not yet restored**
-
-- `SlowReseedTest` lost its case of 90 s. Its replacement, `LargeReseedIT`, was not reviewed.
+- `SlowReseedTest` had lost its case of 90 s, an expected failure, with the fix. It is back and passes, because the simulated command now has its own transaction timeout. That the real command requests this timeout is what `LargeReseedIT` asserts.
 
 **As strict, or justified:** 2abb8f27, 621cb2a3, `RestoreIT`, the successors of `ReplayRefusalTest`, `LateRequestIT`, `PartitionChecker`, the tests that lost `@KnownBug`, and the mutations.

@@ -33,6 +33,9 @@ import org.apache.kafka.common.TopicPartition;
 final class RecoverProcess implements RecoveryEnvironment {
     private static final long POLL_INTERVAL_MS = 5;
 
+    /** The brokers' default maximum, which the command requests. {@code LargeReseedIT} checks that on Kafka. */
+    private static final long TRANSACTION_TIMEOUT_MS = 900_000;
+
     private final Environment environment;
     private final Fleet fleet;
     private final History history;
@@ -106,6 +109,7 @@ final class RecoverProcess implements RecoveryEnvironment {
                     && record.value() != null
                     && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Claim claim) {
                 history.addOperatorSession(claim.sessionId(), offset);
+                environment.cluster().setTransactionTimeoutMs(claim.sessionId(), TRANSACTION_TIMEOUT_MS);
             }
         });
         logs.add(log);

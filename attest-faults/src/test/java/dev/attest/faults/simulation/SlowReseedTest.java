@@ -13,6 +13,11 @@ class SlowReseedTest extends RecoveryTestBase {
         requireReseed(900_000, 180_000);
     }
 
+    @Test
+    void reseedOutlastsTheDefaultTransactionTimeout() {
+        requireReseed(60_000, 90_000);
+    }
+
     private void requireReseed(long transactionTimeoutMs, long durationMs) {
         deleteChangelogRecords();
         environment.cluster().setTransactionTimeoutMs(transactionTimeoutMs);

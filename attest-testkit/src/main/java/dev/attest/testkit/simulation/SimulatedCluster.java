@@ -66,6 +66,7 @@ public final class SimulatedCluster {
     private IntUnaryOperator leaderOf = partition -> partition % BROKER_COUNT;
     private IntToLongFunction brokerClocks;
     private long transactionTimeoutMs = 10_000;
+    private final Map<UUID, Long> sessionTimeoutsMs = new HashMap<>();
     private long maxMarkerDelayMs = 5;
     private long tombstoneRetentionMs = Long.MAX_VALUE;
     private boolean isOmittingOutputIndexes;
@@ -224,6 +225,11 @@ public final class SimulatedCluster {
         this.transactionTimeoutMs = transactionTimeoutMs;
     }
 
+    /** Gives the producers of one session their own transaction timeout. */
+    public void setTransactionTimeoutMs(UUID sessionId, long timeoutMs) {
+        sessionTimeoutsMs.put(sessionId, timeoutMs);
+    }
+
     /** Sets the longest time from a transaction's decision to its marker on an available partition. */
     public void setMaxMarkerDelayMs(long maxMarkerDelayMs) {
         this.maxMarkerDelayMs = maxMarkerDelayMs;
@@ -263,8 +269,8 @@ public final class SimulatedCluster {
         return unsafeSettings;
     }
 
-    long getTransactionTimeoutMs() {
-        return transactionTimeoutMs;
+    long getTransactionTimeoutMs(UUID sessionId) {
+        return sessionTimeoutsMs.getOrDefault(sessionId, transactionTimeoutMs);
     }
 
     long drawMarkerDelayMs() {

@@ -108,7 +108,7 @@ final class TransactionalId {
             current = started;
             currentNumber = number;
             decision = TransactionState.ONGOING;
-            cluster.getScheduler().schedule(cluster.getTransactionTimeoutMs(), () -> {
+            cluster.getScheduler().schedule(cluster.getTransactionTimeoutMs(SessionIds.getSessionId(producerId)), () -> {
                 if (started.isOpen()) {
                     applyAbort();
                 }
