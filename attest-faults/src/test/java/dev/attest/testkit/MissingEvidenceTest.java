@@ -86,14 +86,20 @@ class MissingEvidenceTest {
 
     @Test
     void rolledBackInputThatIsRecreatedAtLevel1IsReadFromItsStart() {
-        assertRecreatedInputIsRead(() -> {});
-    }
+        holdLevel();
+        restartWorker(defineForwarding());
+        appendRecord(ADDED, 0, "a", 0);
+        restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
+        assertThat(readResults()).containsExactly("a");
+        restartWorker(defineForwarding());
 
-    @Test
-    @KnownBug("results of both topics")
-    void inputThatAnOlderReleaseRolledBackAtLevel1IsReadFromItsStart() {
-        assertRecreatedInputIsRead(() -> cluster.append(new ProducerRecord<byte[], byte[]>(
-                TOPICS.getControl().topic(), 0, 0L, "supplement/0".getBytes(UTF_8), null)));
+        cluster.createTopic(ADDED.name(), TASK_COUNT, 1 << 20);
+        appendRecord(ADDED, 0, "b", 0);
+        appendRecord(ADDED, 0, "c", 0);
+        restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
+
+        worker.throwNextHalt();
+        assertThat(readResults()).as("results of both topics").containsExactly("a", "b", "c");
     }
 
     @Test
@@ -180,24 +186,6 @@ class MissingEvidenceTest {
     private void holdLevel() {
         var hold = new ControlWriter(cluster.connect(), TOPICS.getControl()).append(new ControlRecord.LevelHold());
         assertThat(scheduler.runUntil(hold::isDone, 10_000)).isTrue();
-    }
-
-    private void assertRecreatedInputIsRead(Runnable afterRollback) {
-        holdLevel();
-        restartWorker(defineForwarding());
-        appendRecord(ADDED, 0, "a", 0);
-        restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
-        assertThat(readResults()).containsExactly("a");
-        restartWorker(defineForwarding());
-
-        afterRollback.run();
-        cluster.createTopic(ADDED.name(), TASK_COUNT, 1 << 20);
-        appendRecord(ADDED, 0, "b", 0);
-        appendRecord(ADDED, 0, "c", 0);
-        restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
-
-        worker.throwNextHalt();
-        assertThat(readResults()).as("results of both topics").containsExactly("a", "b", "c");
     }
 
     @Test

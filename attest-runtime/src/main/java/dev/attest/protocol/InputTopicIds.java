@@ -27,6 +27,24 @@ public final class InputTopicIds {
     }
 
     /**
+     * Throws {@link LogDamageException} if one of {@code addedInputs} has a position from before a rollback, without a topic
+     * ID. The consumer group cannot tell whether the topic was recreated since, because 0.2.0 keeps publishing that position.
+     */
+    public static void requireKnownIds(InputProgress progress, List<String> addedInputs) {
+        for (String input : addedInputs) {
+            InputPosition position = progress.positions().get(input);
+            if (position != null
+                    && position.offset() > 0
+                    && !progress.topicIds().containsKey(input)) {
+                throw new LogDamageException("input " + input + " was added again, but its position from before the"
+                        + " rollback has no topic ID, because an older release committed it at feature level 1. Run"
+                        + " 'attest recover move-input' with --keep-offsets if the topic is the same, or with --offset if"
+                        + " it was recreated, and then 'attest recover resume'");
+            }
+        }
+    }
+
+    /**
      * Returns {@code progress} without the offsets of each input that was recreated while a rollback had removed it.
      *
      * @throws LogDamageException if another position belongs to a former topic ID

@@ -64,8 +64,13 @@ final class FormerPositions {
     }
 
     /** Returns the progress of a commit in the pinned changelog. A repin has marked the positions that lack a topic ID. */
-    static InputProgress getProgress(DamagedLog log, CommitHeader lastCommit) {
-        return markPositions(log, lastCommit.progress(), log::getTopicId, false, log::isRemoved);
+    static InputProgress getProgress(DamagedLog log, int partition, CommitHeader lastCommit) {
+        return markPositions(
+                log,
+                lastCommit.progress(),
+                new AddedInputIds(log, partition, lastCommit)::findPinnedId,
+                false,
+                log::isRemoved);
     }
 
     static boolean isFormer(InputPosition position) {

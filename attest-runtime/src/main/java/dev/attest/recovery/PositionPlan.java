@@ -38,7 +38,7 @@ final class PositionPlan {
         this.partition = partition;
         this.last = last;
         this.policy = policy;
-        progress = FormerPositions.getProgress(log, last);
+        progress = FormerPositions.getProgress(log, partition, last);
         hasDiverged = HaltNote.DIVERGED.isSet(log, partition)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                 || LostCommits.hasLostReceipt(log, partition);
@@ -179,7 +179,8 @@ final class PositionPlan {
 
     /** Returns whether the task can have written results. Those before its handover is final are the other system's. */
     private boolean mayHaveResults(String topic) {
-        TaskImports imports = TaskImports.findImports(log, partition, FormerPositions.getProgress(log, last));
+        TaskImports imports =
+                TaskImports.findImports(log, partition, FormerPositions.getProgress(log, partition, last));
         return InputMoves.getHandover(progress, topic).isFinal() || imports == null || imports.mayHaveTakenOver(topic);
     }
 
@@ -379,6 +380,7 @@ final class PositionPlan {
         Rewind planned = rewind;
         if (planned == null) {
             MoveInput.commitProgress(log, partition, last, progress, preparation);
+            new AddedInputIds(log, partition, last).recordCurrentIds(progress);
             return;
         }
         log.applyChange(

@@ -108,7 +108,7 @@ public final class Reseed {
                 ? FormerPositions.markPositions(
                         log,
                         newest.progress(),
-                        log::getTopicId,
+                        new AddedInputIds(log, partition, newest)::findPinnedId,
                         content.identity().equals(log.getSource().getIdentity(partition)))
                 : markPositions(log, partition, content.identity(), newest.progress());
         HaltNote.StateSource noted = HaltNote.findStateSource(log, partition);
@@ -217,7 +217,7 @@ public final class Reseed {
     /** Describes the evidence that the task has committed input which {@code disk} does not cover, or returns null. */
     private static @Nullable String findNewerProgress(
             DamagedLog log, int partition, InputProgress disk, long diskSequence, @Nullable CommitHeader last) {
-        InputProgress logged = last == null ? null : FormerPositions.getProgress(log, last);
+        InputProgress logged = last == null ? null : FormerPositions.getProgress(log, partition, last);
         if (logged != null
                 && (disk.streamTimeMs() < logged.streamTimeMs()
                         || !logged.positions().entrySet().stream()

@@ -90,8 +90,9 @@ public final class Resume {
                             + ", so they would start without state and read their input again. Reseed them first, or pass --repeat-results");
         }
         List<Integer> undecided = lastCommits.entrySet().stream()
-                .filter(entry -> FormerPositions.getProgress(log, entry.getValue()).positions().values().stream()
-                        .anyMatch(FormerPositions::isUndecided))
+                .filter(entry ->
+                        FormerPositions.getProgress(log, entry.getKey(), entry.getValue()).positions().values().stream()
+                                .anyMatch(FormerPositions::isUndecided))
                 .map(Map.Entry::getKey)
                 .toList();
         if (!undecided.isEmpty()) {

@@ -112,6 +112,11 @@ final class ActiveTask implements Participant {
                                 context.ownership().control()),
                         state.getDescription(),
                         topic -> agreement.isInputAddedAfter(topic, last.header()));
+        InputTopicIds.requireKnownIds(
+                progress,
+                context.program().getTopics().inputs().stream()
+                        .filter(topic -> last != null && agreement.isInputAddedAfter(topic, last.header()))
+                        .toList());
         controlAttributes = new ControlAttributes(agreement);
 
         level = context.ownership().control().getFeatureLevel();

@@ -108,11 +108,12 @@ final class TransactionalId {
             current = started;
             currentNumber = number;
             decision = TransactionState.ONGOING;
-            cluster.getScheduler().schedule(cluster.getTransactionTimeoutMs(SessionIds.getSessionId(producerId)), () -> {
-                if (started.isOpen()) {
-                    applyAbort();
-                }
-            });
+            cluster.getScheduler()
+                    .schedule(cluster.getTransactionTimeoutMs(SessionIds.getSessionId(producerId)), () -> {
+                        if (started.isOpen()) {
+                            applyAbort();
+                        }
+                    });
         }
         return current;
     }
