@@ -57,6 +57,16 @@ Both exceed a liveness timeout on c59794fc. Both passed in a diagnostic run with
 | 124200350 | `EveryInputGetsItsResult` | A slow final rebuild. One worker replays about 250 commits for each of five tasks, at 2 per second and task, with memtables of 200 bytes and background jobs delayed by up to 300 ms. The tasks are `ACQUIRING` and apply commits throughout. They run after 116 to 123 s, the first one 14 s after the timeout, which counts only processed input as progress |
 | 123000108 | `PlacementSettles` | Slow transfers to new standbys. They are limited to 20,000 bytes/s per worker, and one response in 30 has a flipped bit, also after the faults have stopped. The last standby is ready 10 s after the timeout. Every task has a running owner, and no input is unprocessed. A trace of the transfers shows no hang and no overload, which had been the guess. The source had just been rebuilt with memtables of 200 bytes, so four transfers pinned unmerged checkpoints of 1.2 to 1.8 MB, which merges later reduced to 18 KB. Their 6.4 MB take 320 s at the source's limit, and they advanced throughout |
 
+## The campaign of 0.3.0
+
+Of seeds 500000000 to 500007999 on ce286b94, with 247,552 crashes, 8 failed.
+
+| Seeds | Cause |
+| --- | --- |
+| 500001809, 500002518 | [The order of reseeds](reseed-of-equal-progress.md) |
+| 500000736 | [A false positive](simulation-false-positives.md) |
+| 500001885, 500003795, 500006179, 500006220, 500007556 | `PlacementSettles`, with [slow standbys](truncation-passed-standby.md). Only 500003795 fails on 1a01c629, where the order of events differs |
+
 ## Known limit
 
 The running owner's check compares offsets. If another client refills the lost offsets first, the gap is found only by a standby or a rebuild, which then halts. The simulation therefore does not combine foreign transactions with damage to the log.
