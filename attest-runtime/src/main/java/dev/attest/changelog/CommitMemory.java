@@ -26,9 +26,26 @@ public final class CommitMemory {
     private final List<Reservation> holders = new ArrayList<>();
     private final Set<Reservation> waiters = new LinkedHashSet<>();
 
+    private final boolean exemptsOneTask;
+    private int exemptPartition = -1;
+    private long exemptionEndMs = Long.MIN_VALUE;
+
     /** No reservation is granted while {@code isStoreMemoryExhausted} returns true. */
     public CommitMemory(BooleanSupplier isStoreMemoryExhausted) {
+        this(isStoreMemoryExhausted, false);
+    }
+
+    private CommitMemory(BooleanSupplier isStoreMemoryExhausted, boolean exemptsOneTask) {
         this.isStoreMemoryExhausted = isStoreMemoryExhausted;
+        this.exemptsOneTask = exemptsOneTask;
+    }
+
+    /**
+     * Running tasks can keep the store memory exhausted for as long as they have a backlog. So one task at a time is exempt,
+     * until it is idle. Like them, it is limited by its own store's backpressure.
+     */
+    public static CommitMemory createForOwners(BooleanSupplier isStoreMemoryExhausted) {
+        return new CommitMemory(isStoreMemoryExhausted, true);
     }
 
     private @Nullable Reservation findFirstWaiter(long nowMs) {
@@ -45,7 +62,7 @@ public final class CommitMemory {
         for (Reservation holder : holders) {
             usedBytes += holder.isIdle(nowMs) ? 0 : holder.byteCount;
         }
-        return (usedBytes == 0 || usedBytes + byteCount <= LIMIT_BYTES) && !isStoreMemoryExhausted.getAsBoolean();
+        return usedBytes == 0 || usedBytes + byteCount <= LIMIT_BYTES;
     }
 
     private void wakeFirstWaiter(long nowMs) {
@@ -58,11 +75,13 @@ public final class CommitMemory {
     /** One reader's request for memory, until it is released. */
     final class Reservation {
         private final Scheduling scheduling;
+        private final int partition;
         private long byteCount;
         private long lastUseMs;
         private boolean isGranted;
 
-        Reservation(Scheduling scheduling) {
+        Reservation(Scheduling scheduling, int partition) {
+            this.partition = partition;
             this.scheduling = scheduling;
         }
 
@@ -70,12 +89,20 @@ public final class CommitMemory {
         boolean pollGrant(long minBytes) {
             byteCount = Math.max(byteCount, minBytes);
             lastUseMs = scheduling.getNowMs();
+            if (partition == exemptPartition) {
+                exemptionEndMs = lastUseMs + IDLE_TIMEOUT_MS;
+            }
             if (isGranted) {
                 return true;
             }
             waiters.add(this);
             boolean isFirst = equals(findFirstWaiter(lastUseMs));
-            isGranted = isFirst && hasRoom(byteCount, lastUseMs);
+            boolean isExhausted = isStoreMemoryExhausted.getAsBoolean();
+            if (exemptsOneTask && isExhausted && isFirst && lastUseMs > exemptionEndMs) {
+                exemptPartition = partition;
+                exemptionEndMs = lastUseMs + IDLE_TIMEOUT_MS;
+            }
+            isGranted = (isExhausted ? partition == exemptPartition : isFirst) && hasRoom(byteCount, lastUseMs);
             if (isGranted) {
                 waiters.remove(this);
                 holders.add(this);
@@ -88,7 +115,7 @@ public final class CommitMemory {
 
         /** Returns whether it waits only for other readers. */
         boolean isQueued() {
-            return !isGranted && !isStoreMemoryExhausted.getAsBoolean();
+            return !isGranted && (exemptsOneTask || !isStoreMemoryExhausted.getAsBoolean());
         }
 
         void release() {

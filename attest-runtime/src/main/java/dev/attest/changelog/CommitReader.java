@@ -251,7 +251,7 @@ public final class CommitReader implements AutoCloseable {
 
     private boolean pollMemory(long byteCount) {
         if (reservation == null && byteCount >= CommitMemory.MIN_RESERVED_BYTES) {
-            reservation = changelog.memory().get().new Reservation(changelog.scheduling());
+            reservation = changelog.memory().get().new Reservation(changelog.scheduling(), partition.partition());
         }
         return reservation == null || reservation.pollGrant(byteCount);
     }

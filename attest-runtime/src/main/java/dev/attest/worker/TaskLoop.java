@@ -65,7 +65,7 @@ final class TaskLoop extends Loop {
         inputReader = context.log().openReader(LogReader.Purpose.INPUT);
         changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
         SessionManager sessions = new SessionManager(context.log(), this, random, this::findFeatureLevel);
-        ownerMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
+        ownerMemory = CommitMemory.createForOwners(context.directory()::isMemtableMemoryExhausted);
         standbyMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
         cycle = new CommitCycle(sessions, inputReader, context.settings(), this, context.clock(), context.listener());
         scheduler = new TaskScheduler(this, this::updateTime, cycle::isFull);
