@@ -3,8 +3,6 @@ package dev.attest.cli;
 import dev.attest.config.ConfigurationException;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +17,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
@@ -129,13 +128,25 @@ public final class HttpEndpoints implements AutoCloseable {
 
     private static Map<String, String> parseParameters(@Nullable String query) {
         Map<String, String> parameters = new HashMap<>();
-        for (String parameter : query == null ? new String[0] : query.split("&", -1)) {
-            String[] parts = parameter.split("=", 2);
-            if (parameters.put(parts[0], parts.length == 1 ? "" : URLDecoder.decode(parts[1], StandardCharsets.UTF_8))
-                    != null) {
-                throw new IllegalArgumentException("parameter " + parts[0] + " is repeated");
-            }
+        if (query == null) {
+            return parameters;
         }
+        // The server has replaced each unescaped byte that is not UTF-8 with U+FFFD.
+        if (query.indexOf('\uFFFD') >= 0) {
+            throw new IllegalArgumentException("the query is not percent-encoded UTF-8");
+        }
+        UrlEncoded.decodeUtf8To(
+                query,
+                0,
+                query.length(),
+                (name, value) -> {
+                    if (parameters.put(name, value) != null) {
+                        throw new IllegalArgumentException("parameter " + name + " is repeated");
+                    }
+                },
+                /* allowBadPercent= */ false,
+                /* allowBadUtf8= */ false,
+                /* allowTruncatedUtf8= */ false);
         return parameters;
     }
 

@@ -20,6 +20,8 @@ import javax.management.ObjectName;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class HttpEndpointsTest {
@@ -61,6 +63,21 @@ class HttpEndpointsTest {
             Awaitility.await()
                     .atMost(Duration.ofSeconds(25))
                     .untilAsserted(() -> assertThat(countLiveConnections()).isLessThan(50));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"caf%C3%A9,200", "caf%EF%BF%BD,200", "caf%E9,400", "caf%E9x,400", "caf\u00e9,400", "%ED%A0%80,400"})
+    void parameterThatIsNotUtf8IsRefused(String value, int expectedStatus) throws IOException {
+        try (HttpEndpoints endpoints = new HttpEndpoints("127.0.0.1", 0)) {
+            endpoints.serve(Map.of("/", () -> Response.createText(200, "")));
+            try (Socket client = new Socket(InetAddress.getLoopbackAddress(), endpoints.getPort())) {
+                client.getOutputStream()
+                        .write(("GET /?merchant=" + value + " HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                                .getBytes(StandardCharsets.ISO_8859_1));
+
+                assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 " + expectedStatus);
+            }
         }
     }
 
