@@ -1,5 +1,6 @@
 package dev.attest.testkit;
 
+import dev.attest.api.TimerSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -181,6 +182,50 @@ class MissingEvidenceTest {
         scheduler.runFor(MINUTE_MS);
 
         assertThat(readResults()).hasSize(1).as("count of the window").containsExactly("2");
+    }
+
+    @Test
+    void timerOfLevel2WaitsForTheStageOfAnUntimedSource() {
+        assertTimerOfLevel2Waits(InputMode.UNTIMED);
+    }
+
+    @Test
+    @KnownBug("order of the timer")
+    void timerOfLevel2WaitsForTheStageOfATimedSource() {
+        assertTimerOfLevel2Waits(InputMode.MERGED);
+    }
+
+    private void assertTimerOfLevel2Waits(InputMode sourceMode) {
+        holdLevel();
+        var timers = TimerSpec.of("timers", Serdes.String());
+        restartWorker(createBuilder()
+                .addInput(
+                        INPUT,
+                        sourceMode,
+                        task -> record -> task.getOutput(ADDED).emit("key", record.getValue()))
+                .addRepartition(ADDED, task -> record -> {
+                    if (record.requireValue().equals("first")) {
+                        task.getTimers(timers).schedule("key", record.getTimestampMs() + 5 * MINUTE_MS);
+                    }
+                    task.getOutput(OUTPUT).emit("key", record.getValue());
+                })
+                .addTimers(
+                        timers, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer")));
+        appendRecord(INPUT, 0, "first", 0);
+        scheduler.runFor(15_000);
+        var unused = new ControlWriter(cluster.connect(), TOPICS.getControl())
+                .appendTombstone(new ControlRecord.LevelHold());
+        scheduler.runFor(15_000);
+        for (int partition = 0; partition < TASK_COUNT; partition++) {
+            appendRecord(INPUT, partition, "early", 0);
+            appendRecord(INPUT, partition, "late", 10 * MINUTE_MS);
+        }
+        scheduler.runFor(15_000);
+
+        assertThat(readResults())
+                .hasSize(6)
+                .as("order of the timer")
+                .containsExactly("first", "early", "early", "timer", "late", "late");
     }
 
     private void holdLevel() {

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class Scheduler {
             String storeName,
             boolean isHandler,
             KeySource queue,
-            IntSupplier depth,
+            Runnable beginCall,
             LongSupplier timeMs,
             long timestampOffsetMs,
             Action action) {}
@@ -124,7 +123,7 @@ final class Scheduler {
 
     private void runAction(Schedule schedule, byte[] queueKey) {
         long dueMs = TimePrefix.getTimeMs(queueKey);
-        clocks.setDepth(schedule.depth().getAsInt());
+        schedule.beginCall().run();
         RecordTransaction transaction = scope.getTransaction();
         scope.getOutputs().setDefaults(dueMs + schedule.timestampOffsetMs(), null);
         transaction.begin();
@@ -189,7 +188,7 @@ final class Scheduler {
                     StoreLayout.getExpiryIndexName(spec),
                     /* isHandler= */ false,
                     first::get,
-                    clocks::getMaxDepth,
+                    () -> clocks.setDepth(clocks.getMaxDepth()),
                     () -> purge.isScheduledTooLate(first.get(), time.getPurgeTimeMs())
                             ? Long.MAX_VALUE
                             : time.getPurgeTimeMs(),
@@ -210,7 +209,7 @@ final class Scheduler {
                     StoreLayout.getName(binding.spec()),
                     /* isHandler= */ true,
                     queue::peekKey,
-                    clock::getHandlerDepth,
+                    clock::beginCall,
                     clock::getHandlerTimeMs,
                     0,
                     key -> timers.fireTimer(key, handler));
@@ -230,7 +229,7 @@ final class Scheduler {
                     StoreLayout.getName(binding.spec()),
                     /* isHandler= */ true,
                     queue::peekKey,
-                    clock::getHandlerDepth,
+                    clock::beginCall,
                     clock::getHandlerTimeMs,
                     timestampOffsetMs,
                     key -> windows.closeWindow(key, handler));

@@ -53,6 +53,23 @@ final class StageBuffer {
 
     /** {@code defect} is the result of {@link FetchedRecords#getDefect}; a negative {@code timeMs} is invalid. */
     void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable String defect, long sourceId, long timeMs) {
+        addValue(encodeRecord(record, defect), sourceId, timeMs);
+    }
+
+    /** Moves the first record to {@code target}, and returns the size of its value. */
+    int moveFirst(StageBuffer target) {
+        byte[] key = Objects.requireNonNull(records.peekKey());
+        byte[] value = Objects.requireNonNull(store.get(key));
+        target.addValue(value, readSourceId(key), readField(key, TIME_FIELD));
+        removeFirst();
+        return value.length;
+    }
+
+    boolean isEmpty() {
+        return records.peekKey() == null;
+    }
+
+    private void addValue(byte[] value, long sourceId, long timeMs) {
         long taskId = sourceId & ~INPUT_ID_MASK;
         long mergeTimeMs = timeMs;
         // A stored key can name a single input, and a record of unknown origin can be an earlier one of any task.
@@ -62,7 +79,7 @@ final class StageBuffer {
         long sequence = readField(store.get(encodeKey(LAST_ADDED_KEY)), SEQUENCE_FIELD) + 1;
         byte[] key = encodeKey(RECORD_KEY, mergeTimeMs, taskId | INPUT_ID_MASK, sequence, taskId);
         store.put(encodeKey(LAST_ADDED_KEY), key);
-        records.put(key, encodeRecord(record, defect));
+        records.put(key, value);
         store.put(encodeKey(SOURCE_KEY, taskId), key);
         if (mergeTimeMs > getMaxTimeMs()) {
             maxTimeMs = mergeTimeMs;
@@ -104,9 +121,7 @@ final class StageBuffer {
     void removeFirst() {
         byte[] key = Objects.requireNonNull(records.peekKey());
         records.delete(key);
-        // A key with only three fields has its source ID in TASK_FIELD.
-        boolean hasSourceField = key.length > PREFIX_BYTES + SOURCE_FIELD * Long.BYTES;
-        byte[] sourceKey = encodeKey(SOURCE_KEY, readField(key, hasSourceField ? SOURCE_FIELD : TASK_FIELD));
+        byte[] sourceKey = encodeKey(SOURCE_KEY, readSourceId(key));
         if (Arrays.equals(key, store.get(sourceKey))) {
             store.delete(sourceKey);
         }
@@ -115,6 +130,12 @@ final class StageBuffer {
             store.delete(encodeKey(MAX_TIME_KEY));
             store.delete(encodeKey(LAST_ADDED_KEY));
         }
+    }
+
+    private static long readSourceId(byte[] key) {
+        // A key with only three fields has its source ID in TASK_FIELD.
+        boolean hasSourceField = key.length > PREFIX_BYTES + SOURCE_FIELD * Long.BYTES;
+        return readField(key, hasSourceField ? SOURCE_FIELD : TASK_FIELD);
     }
 
     private byte[] encodeKey(byte kind, long... fields) {

@@ -86,6 +86,13 @@ final class StageLevel {
                 .reduce(requestedTimeMs, Math::max);
     }
 
+    /** Ends the cycle because records will move between depths. None of them is below its stage's entry in {@code offsets}. */
+    void resetCycle(List<Long> offsets) {
+        cycle = null;
+        hasPassedBarrier = false;
+        processedOffsets = offsets;
+    }
+
     boolean isInCycle() {
         return cycle != null;
     }

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.stream.IntStream;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
@@ -49,6 +50,7 @@ final class StageOrder {
     private final SourceOrder sourceOrder;
     private final HeldSources heldSources;
     private final SharedTime sharedTime;
+    private final StageDepths depths;
     private final List<MergeGroup> sourceGroups = new ArrayList<>();
     private final List<StageLevel> levels = new ArrayList<>();
     private final Map<MergeGroup, Step> steps = new LinkedHashMap<>();
@@ -56,6 +58,7 @@ final class StageOrder {
     /** The indexes of the stages whose buffers must be emptied before any other step. */
     private final Deque<Integer> abandonedStages = new ArrayDeque<>();
 
+    private boolean mayHaveMovedStages = true;
     private long idleTimeMs;
 
     StageOrder(Application application, List<InputRunner<?, ?>> inputs, TaskScope scope, ExecutionContext context) {
@@ -80,6 +83,13 @@ final class StageOrder {
         sourceCalls = new SourceCalls(waitingSources.listInputs(), stages, scope);
         scope.setSourceCalls(sourceCalls);
         scope.getTime().addDepths(countStageDepths(), context.progress());
+        clocks.setUnwrittenDepth(hasTimedSourceAtDepth0() ? 0 : 1);
+        depths = new StageDepths(
+                new StageDepths.Layout(listTopics(stages.stream()), listTopics(streamSources(1)), countStageDepths()),
+                listTopics(inputs.stream()),
+                clocks,
+                context.progress());
+        scope.setStageDepths(depths);
         sharedTime = new SharedTime(countFeedingDepths(), listTopics(inputs.stream()), this::findLocalTimeMs, context);
 
         addSourceGroup(new MergeGroup(
@@ -270,13 +280,39 @@ final class StageOrder {
             discardAbandonedRecord();
             return 1;
         }
-        return Objects.requireNonNull(steps.get(group)).run(dueWork, processRecord);
+        long units = mayHaveMovedStages ? moveBufferedRecord() : 0;
+        mayHaveMovedStages = units > 0;
+        return units > 0 ? units : Objects.requireNonNull(steps.get(group)).run(dueWork, processRecord);
+    }
+
+    /** Moves one record to the provisional depth of its stage, and returns the units of work. */
+    private long moveBufferedRecord() {
+        for (int index = 0; index < stages.size(); index++) {
+            int target = depths.findProvisionalDepth(stages.get(index).getTopic());
+            for (int depth = 1; target > 0 && depth < levels.size(); depth++) {
+                StageBuffer buffer = levels.get(depth).getBuffer(index);
+                if (depth != target && !buffer.isEmpty()) {
+                    List<Long> offsets = IntStream.range(0, stages.size())
+                            .mapToObj(this::getProcessedOffset)
+                            .toList();
+                    levels.forEach(level -> level.resetCycle(offsets));
+                    return TaskExecution.computeUnits(
+                            buffer.moveFirst(levels.get(target).getBuffer(index)));
+                }
+            }
+        }
+        return 0;
+    }
+
+    private boolean hasBufferedRecords(String topic) {
+        int index = listTopics(stages.stream()).indexOf(topic);
+        return levels.stream().anyMatch(level -> !level.getBuffer(index).isEmpty());
     }
 
     private void discardAbandonedRecord() {
         levels.stream()
                 .map(level -> level.getBuffer(abandonedStages.getFirst()))
-                .filter(buffer -> buffer.getFirstTimeMs() != StageBuffer.EMPTY)
+                .filter(buffer -> !buffer.isEmpty())
                 .findFirst()
                 .ifPresentOrElse(StageBuffer::removeFirst, abandonedStages::removeFirst);
     }
@@ -315,8 +351,12 @@ final class StageOrder {
         FetchedRecords records = stage.getQueue().getRecords();
         ConsumerRecord<byte[], byte[]> record = records.get(stage.getQueue().getFirstIndex());
         StageOrigin origin = StageOrigin.extractOrigin(record.headers());
+        if (depths.correctDepth(stage.getTopic(), origin, this::hasBufferedRecords)) {
+            mayHaveMovedStages = true;
+            return 1;
+        }
         heldSources.recordOrigin(origin);
-        levels.get(Math.min(origin.depth(), clocks.getMaxDepth()))
+        levels.get(depths.assignDepth(stage.getTopic(), origin))
                 .getBuffer(stages.indexOf(stage))
                 .addRecord(record, records.getDefect(), origin.sourceId(), timeMs);
         stage.getQueue().removeFirst();
@@ -369,6 +409,7 @@ final class StageOrder {
     }
 
     void saveAttributes(Map<String, String> attributes) {
+        depths.saveAttribute(attributes);
         heldSources.saveAttributes(attributes);
         sharedTime.saveAttribute(attributes);
         for (int index = 0; index < stages.size(); index++) {

@@ -10,19 +10,21 @@ import org.apache.kafka.common.header.internals.RecordHeader;
  *
  * @param depth 1 more than the {@linkplain StreamClocks depth} of that call
  * @param sourceId identifies the task in its high 32 bits, and the input in the low ones
+ * @param layoutId identifies the {@link StageDepths.Layout} in which {@code depth} is valid
  */
-record StageOrigin(int depth, long sourceId) {
+record StageOrigin(int depth, long sourceId, int layoutId) {
+    static final int NO_LAYOUT = 0;
     static final String HEADER_KEY = "attest.source";
 
     /** The origin of a record without the header. */
-    static final StageOrigin UNKNOWN = new StageOrigin(1, 0);
+    static final StageOrigin UNKNOWN = new StageOrigin(1, 0, NO_LAYOUT);
 
     private static final byte VERSION = 1;
-    private static final int VALUE_BYTES = 2 + Long.BYTES;
+    private static final int VALUE_BYTES = 2 + Long.BYTES + Integer.BYTES;
 
-    static StageOrigin create(int depth, int partition, int inputId) {
+    static StageOrigin create(int depth, int partition, int inputId, int layoutId) {
         return new StageOrigin(
-                Math.min(depth, Byte.MAX_VALUE), ((partition + 1L) << Integer.SIZE) | Integer.toUnsignedLong(inputId));
+                Math.min(depth, Byte.MAX_VALUE), ((partition + 1L) << Integer.SIZE) | Integer.toUnsignedLong(inputId), layoutId);
     }
 
     /** Removes the header from {@code headers}, and returns its content. */
@@ -32,7 +34,7 @@ record StageOrigin(int depth, long sourceId) {
         byte[] value = header == null ? null : header.value();
         return value == null || value.length != VALUE_BYTES || value[0] != VERSION
                 ? UNKNOWN
-                : new StageOrigin(Math.max(1, value[1]), ByteBuffer.wrap(value).getLong(2));
+                : new StageOrigin(Math.max(1, value[1]), ByteBuffer.wrap(value).getLong(2), ByteBuffer.wrap(value).getInt(2 + Long.BYTES));
     }
 
     Header encodeHeader() {
@@ -41,7 +43,7 @@ record StageOrigin(int depth, long sourceId) {
                 ByteBuffer.allocate(VALUE_BYTES)
                         .put(VERSION)
                         .put((byte) depth)
-                        .putLong(sourceId)
+                        .putLong(sourceId).putInt(layoutId)
                         .array());
     }
 }

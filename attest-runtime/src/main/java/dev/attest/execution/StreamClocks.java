@@ -1,5 +1,9 @@
 package dev.attest.execution;
 
+import java.util.Collections;
+import java.util.Collection;
+import java.util.TreeSet;
+import java.util.Set;
 import dev.attest.store.InputProgress;
 import java.util.Arrays;
 import java.util.Map;
@@ -20,6 +24,8 @@ final class StreamClocks {
     private final SortedMap<String, HandlerClock> handlerClocks = new TreeMap<>();
     private long[] timesMs;
     private int depth;
+    private int unwrittenDepth;
+    private Set<String> cause = Set.of();
 
     StreamClocks(long streamTimeMs) {
         timesMs = new long[] {streamTimeMs};
@@ -41,6 +47,7 @@ final class StreamClocks {
             HandlerClock clock = getHandlerClock(parts[0]);
             clock.writerDepth = Integer.parseInt(parts[1]);
             clock.minTimeMs = Long.parseLong(parts[2]);
+            clock.writers.addAll(Arrays.asList(parts).subList(3, parts.length));
         }
         depth = getMaxDepth();
     }
@@ -56,6 +63,39 @@ final class StreamClocks {
 
     void setDepth(int value) {
         depth = value;
+    }
+
+    /** Returns the topic of the current record, or the topics whose calls have written the current handler's store. */
+    Set<String> getCause() {
+        return cause;
+    }
+
+    void setCause(Set<String> topics) {
+        cause = topics;
+    }
+
+    /** Gives {@code newDepth} to the stores of timers and windows that any of {@code topics} wrote at {@code formerDepth}. */
+    void moveHandlers(Collection<String> topics, int formerDepth, int newDepth) {
+        for (HandlerClock clock : handlerClocks.values()) {
+            if (clock.writerDepth == formerDepth && !Collections.disjoint(clock.writers, topics)) {
+                clock.setWriterDepth(newDepth);
+            }
+        }
+    }
+
+    /** Sets the depth of the timers and windows that were written without a {@link StageOrder}, until their next write. */
+    void setUnwrittenDepth(int value) {
+        unwrittenDepth = value;
+    }
+
+    void retainWriters(Collection<String> topics) {
+        handlerClocks.values().forEach(clock -> clock.writers.retainAll(topics));
+    }
+
+    /** Sets the depths from {@code lowDepth} on back to the time of {@code highDepth}, whose records move there. */
+    void rewindTime(int lowDepth, int highDepth) {
+        handlerClocks.values().forEach(clock -> clock.setWriterDepth(clock.writerDepth));
+        Arrays.setAll(timesMs, index -> getTimeMs(index >= lowDepth && index < highDepth ? highDepth : index));
     }
 
     long getTimeMs(int timeDepth) {
@@ -81,31 +121,50 @@ final class StreamClocks {
         }
         StringBuilder value = new StringBuilder(VERSION_PREFIX)
                 .append(Arrays.stream(timesMs).mapToObj(Long::toString).collect(Collectors.joining(",")));
-        handlerClocks.forEach(
-                (name, clock) -> value.append(";" + name + "," + clock.writerDepth + "," + clock.minTimeMs));
+        handlerClocks.forEach((name, clock) -> {
+            value.append(";" + name + "," + clock.writerDepth + "," + clock.minTimeMs);
+            clock.writers.forEach(topic -> value.append("," + topic));
+        });
         attributes.put(ATTRIBUTE_NAME, value.toString());
     }
 
     /** The time of one store of timers or windows, which is that of the highest depth that has written it. */
     final class HandlerClock {
+        /** The inputs whose calls have written the store at {@link #writerDepth}. Without any, the next write sets that. */
+        private final Set<String> writers = new TreeSet<>();
+
         private int writerDepth = UNWRITTEN;
 
-        /** The time before the depth last increased, so that no closed window opens again. */
+        /** The time before the depth or its time last changed, so that no closed window opens again. */
         private long minTimeMs;
 
         int getHandlerDepth() {
-            return Math.max(0, writerDepth);
+            return writerDepth == UNWRITTEN ? unwrittenDepth : writerDepth;
         }
 
         long getHandlerTimeMs() {
             return Math.max(minTimeMs, getTimeMs(getHandlerDepth()));
         }
 
+        /** Precedes a call of the store's handler. */
+        void beginCall() {
+            depth = getHandlerDepth();
+            cause = writers;
+        }
+
         void beginWrite() {
-            if (depth > writerDepth) {
-                minTimeMs = writerDepth == UNWRITTEN ? 0 : getHandlerTimeMs();
-                writerDepth = depth;
+            if (depth > writerDepth || (writers.isEmpty() && !cause.isEmpty())) {
+                setWriterDepth(depth);
+                writers.clear();
             }
+            if (depth == writerDepth) {
+                writers.addAll(cause);
+            }
+        }
+
+        private void setWriterDepth(int value) {
+            minTimeMs = writerDepth == UNWRITTEN ? 0 : getHandlerTimeMs();
+            writerDepth = value;
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.Set;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.Partitioning;
@@ -380,6 +381,9 @@ final class TaskExecution implements Execution {
             return 1;
         }
         scope.beginRecord(input.getChecks());
+        if (stageOrder != null) {
+            scope.getTime().getClocks().setCause(Set.of(input.getTopic()));
+        }
         boolean isRemoved;
         boolean isSample = queue.getPredictor().beginRecord();
         if (isSample) {

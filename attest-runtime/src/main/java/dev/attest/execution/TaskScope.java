@@ -56,6 +56,7 @@ final class TaskScope implements TaskContext {
     private boolean isRemovalApplied;
     private @Nullable InputChecks currentInput;
     private @Nullable SourceCalls sourceCalls;
+    private @Nullable StageDepths stageDepths;
     private @Nullable Request<Long> brokerTimeRequest;
     private @Nullable PendingAnswerException brokerTimeWait;
     private @Nullable PendingAnswerException answeredWait;
@@ -207,6 +208,10 @@ final class TaskScope implements TaskContext {
         sourceCalls = calls;
     }
 
+    void setStageDepths(StageDepths depths) {
+        stageDepths = depths;
+    }
+
     private void recordLookup(StoreSpec store) {
         if (sourceCalls != null) {
             sourceCalls.recordLookup(store.name(), currentInput);
@@ -229,10 +234,10 @@ final class TaskScope implements TaskContext {
     @Nullable
     StageOrigin findOrigin() {
         StreamClocks clocks = time.getClocks();
-        return clocks.getMaxDepth() == 0
+        return stageDepths == null
                 ? null
                 : StageOrigin.create(
-                        clocks.getDepth() + 1, getPartition(), currentInput == null ? 0 : currentInput.getInputId());
+                        clocks.getDepth() + 1, getPartition(), currentInput == null ? 0 : currentInput.getInputId(), stageDepths.findLayoutId());
     }
 
     boolean isRecordRepartitioned() {

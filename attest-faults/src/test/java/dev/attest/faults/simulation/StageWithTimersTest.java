@@ -1,5 +1,9 @@
 package dev.attest.faults.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.attest.api.Partitioner;
+import java.util.stream.IntStream;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
@@ -30,6 +34,7 @@ class StageWithTimersTest {
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
     private static final Topic<String, String> OUTPUT = Topic.of("output", Serdes.String(), Serdes.String());
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> ADDED_STAGE = Topic.managed("added", Serdes.String(), Serdes.String());
     private static final Topic<String, String> ROWS = Topic.of("rows", Serdes.String(), Serdes.String());
     private static final KeyValueSpec<String, String> TABLE =
             KeyValueSpec.of("table", Serdes.String(), Serdes.String());
@@ -84,6 +89,70 @@ class StageWithTimersTest {
         assertThat(driver.readOutput(OUTPUT))
                 .as("the timer that a repartitioned record cancels")
                 .isEmpty();
+    }
+
+    @Test
+    @KnownBug("order of the timer")
+    void timerFollowsItsStageWhenOnlyAProcessorChangesTheDepth() {
+        Function<Topic<String, String>, Application> createVersion = firstStage -> createTimerBuilder(OUTPUT)
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(firstStage))
+                .addRepartition(ADDED_STAGE, Processors.forward(STAGE))
+                .build();
+        TestDriver driver = new TestDriver(createVersion.apply(STAGE));
+        driver.send(INPUT, "key", "first", 0);
+        assertThat(driver.readOutput(OUTPUT)).hasSize(1);
+        driver.crashAndUpgrade(createVersion.apply(ADDED_STAGE));
+        driver.send(INPUT, "key", "early", 1);
+        driver.send(INPUT, "key", "late", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getValue)
+                .hasSize(3)
+                .as("order of the timer")
+                .containsExactly("early", "timer", "late");
+    }
+
+    @Test
+    @KnownBug("order of the timer")
+    void timerOfAnIdleTaskPrecedesLaterRecordsOfAnAddedStage() {
+        TestDriver driver = new TestDriver(
+                createTimerBuilder(OUTPUT)
+                        .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                        .build(),
+                2);
+        driver.send(INPUT, "key", "first", 0);
+        assertThat(driver.readOutput(OUTPUT)).hasSize(1);
+        driver.crashAndUpgrade(createTimerBuilder(ADDED_STAGE)
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addRepartition(ADDED_STAGE, Processors.forward(OUTPUT))
+                .build());
+        int timerPartition = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), 2);
+        String otherKey = IntStream.range(0, 100)
+                .mapToObj(index -> "key-" + index)
+                .filter(key -> Partitioner.MURMUR2.selectPartition(key.getBytes(UTF_8), 2) != timerPartition)
+                .findFirst()
+                .orElseThrow();
+        driver.send(INPUT, otherKey, "late", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getValue)
+                .hasSize(2)
+                .as("order of the timer")
+                .containsExactly("timer", "late");
+    }
+
+    /** The stage schedules a timer for its record of time 0. Its records and the timer go to {@code target} with one key. */
+    private static ApplicationBuilder createTimerBuilder(Topic<String, String> target) {
+        return Application.builder()
+                .addOutput(OUTPUT)
+                .addRepartition(STAGE, task -> record -> {
+                    if (record.getTimestampMs() == 0) {
+                        task.getTimers(TIMERS).schedule("key", 30_000);
+                    }
+                    task.getOutput(target).emit("key", record.getValue());
+                })
+                .addTimers(
+                        TIMERS, task -> (key, timeMs) -> task.getOutput(target).emit(key, "timer"));
     }
 
     @ParameterizedTest

@@ -1,0 +1,173 @@
+package dev.attest.execution;
+
+import java.util.Objects;
+import dev.attest.store.InputProgress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The depth of each stage in one task, across versions of the application ({@code journal/stage-depth-change.md}). A record's
+ * depth is valid only in the {@link Layout} that wrote it. After a change of the layout, a stage has a <em>provisional</em>
+ * depth, the highest that it can have, until a record of the new layout confirms or corrects it. Its timers, windows and
+ * buffered records move with it.
+ */
+final class StageDepths {
+    /**
+     * What the depths depend on.
+     *
+     * @param waitingSources the topics of the sources of depth 1
+     */
+    record Layout(List<String> stages, List<String> waitingSources, int maxDepth) {
+        int computeId() {
+            return (new TreeSet<>(stages) + ";" + new TreeSet<>(waitingSources)).hashCode() | Integer.MIN_VALUE;
+        }
+    }
+
+    private static final class Stage {
+        /** The highest depth of its records, or 0 before the first. */
+        private int depth;
+
+        private boolean isConfirmed;
+    }
+
+    private static final String ATTRIBUTE_NAME = "stage-depths";
+    private static final int FIRST_STAGE_FIELD = 4;
+
+    private final Layout layout;
+    private final int layoutId;
+    private final StreamClocks clocks;
+    private final Map<String, Stage> stages = new LinkedHashMap<>();
+
+    /** The most that the latest change of the layout can have added to a depth. */
+    private int maxIncrease;
+
+    StageDepths(Layout layout, List<String> inputs, StreamClocks clocks, InputProgress progress) {
+        this.layout = layout;
+        this.clocks = clocks;
+        layoutId = layout.computeId();
+        layout.stages().forEach(topic -> stages.put(topic, new Stage()));
+        String attribute = progress.attributes().get(ATTRIBUTE_NAME);
+        if (attribute == null) {
+            return;
+        }
+        String[] fields = attribute.split(";", -1);
+        for (int index = FIRST_STAGE_FIELD; index < fields.length; index++) {
+            String[] parts = fields[index].split(",", -1);
+            Stage stage = stages.get(parts[0]);
+            if (stage != null) {
+                stage.depth = Integer.parseInt(parts[1]);
+                stage.isConfirmed = parts[2].equals("1");
+            }
+        }
+        clocks.retainWriters(inputs);
+        if (Integer.parseInt(fields[1]) != layoutId) {
+            List<String> formerWaitingSources =
+                    Stream.of(fields[3].split(",", -1)).filter(inputs::contains).toList();
+            changeLayout(Integer.parseInt(fields[2]), formerWaitingSources, progress);
+        }
+    }
+
+    private void changeLayout(int formerMaxDepth, List<String> formerWaitingSources, InputProgress progress) {
+        Set<String> raisedSources = new TreeSet<>(layout.waitingSources());
+        raisedSources.removeIf(topic ->
+                formerWaitingSources.contains(topic) || !progress.positions().containsKey(topic));
+        Set<String> loweredSources = new TreeSet<>(formerWaitingSources);
+        loweredSources.removeAll(layout.waitingSources());
+        maxIncrease = Math.max(layout.maxDepth() - formerMaxDepth, raisedSources.isEmpty() ? 0 : 1);
+        stages.values().forEach(stage -> stage.isConfirmed = false);
+        for (int depth = clocks.getMaxDepth(); depth > 0; depth--) {
+            moveProvisionalStages(depth, limitDepth(depth + maxIncrease));
+        }
+        clocks.moveHandlers(raisedSources, 0, 1);
+        if (!loweredSources.isEmpty()) {
+            clocks.rewindTime(0, 1);
+            clocks.moveHandlers(loweredSources, 1, 0);
+        }
+    }
+
+    /** Returns the layout ID for the records of the current call, which has none if its depth is provisional. */
+    int findLayoutId() {
+        for (String topic : clocks.getCause()) {
+            Stage stage = stages.get(topic);
+            if (stage == null || stage.isConfirmed) {
+                return layoutId;
+            }
+        }
+        return StageOrigin.NO_LAYOUT;
+    }
+
+    /** Returns the depth at which all buffered records of {@code topic} belong, or 0 if each stays at its own. */
+    int findProvisionalDepth(String topic) {
+        Stage stage = getStage(topic);
+        return stage.isConfirmed ? 0 : stage.depth;
+    }
+
+    /**
+     * Moves the stage {@code topic} if {@code origin} corrects its provisional depth, and returns whether it does. The other
+     * provisional stages of that depth follow, because they can share its stores.
+     *
+     * @param hasBufferedRecords whether a stage has any
+     */
+    boolean correctDepth(String topic, StageOrigin origin, Predicate<String> hasBufferedRecords) {
+        int formerDepth = findProvisionalDepth(topic);
+        int depth = limitDepth(origin.depth());
+        if (formerDepth == 0 || formerDepth == depth || origin.layoutId() != layoutId) {
+            return false;
+        }
+        if (listProvisionalStages(formerDepth).stream().anyMatch(hasBufferedRecords)) {
+            clocks.rewindTime(depth, formerDepth);
+        }
+        moveProvisionalStages(formerDepth, depth);
+        return true;
+    }
+
+    /** Returns the depth for a record of {@code topic}, for which {@link #correctDepth} has returned false. */
+    int assignDepth(String topic, StageOrigin origin) {
+        Stage stage = getStage(topic);
+        if (origin.layoutId() == layoutId) {
+            stage.isConfirmed = true;
+            stage.depth = Math.max(stage.depth, limitDepth(origin.depth()));
+            return limitDepth(origin.depth());
+        }
+        if (stage.depth == 0) {
+            stage.depth = limitDepth(origin.depth() + (origin.layoutId() == StageOrigin.NO_LAYOUT ? 0 : maxIncrease));
+        }
+        return stage.depth;
+    }
+
+    void saveAttribute(Map<String, String> attributes) {
+        List<String> fields = new ArrayList<>(List.of(
+                "1",
+                Integer.toString(layoutId),
+                Integer.toString(layout.maxDepth()),
+                String.join(",", layout.waitingSources())));
+        stages.forEach((topic, stage) -> fields.add(topic + "," + stage.depth + (stage.isConfirmed ? ",1" : ",0")));
+        attributes.put(ATTRIBUTE_NAME, String.join(";", fields));
+    }
+
+    private void moveProvisionalStages(int formerDepth, int depth) {
+        List<String> topics = listProvisionalStages(formerDepth);
+        topics.forEach(topic -> getStage(topic).depth = depth);
+        clocks.moveHandlers(topics, formerDepth, depth);
+    }
+
+    private List<String> listProvisionalStages(int depth) {
+        return stages.keySet().stream()
+                .filter(topic -> findProvisionalDepth(topic) == depth)
+                .toList();
+    }
+
+    private Stage getStage(String topic) {
+        return Objects.requireNonNull(stages.get(topic));
+    }
+
+    private int limitDepth(int depth) {
+        return Math.min(depth, clocks.getMaxDepth());
+    }
+}
