@@ -8,4 +8,4 @@
 
 **Test.** `StageBufferTest`.
 
-**Cost.** None.
+**Cost.** The offset of such a stage is a lower bound, which rises at the end of each cycle.

@@ -8,7 +8,10 @@ public interface CommittedState {
     /** Returns the commit's sequence number, which increases with each commit of the task. */
     long getCommitSequence();
 
-    /** Returns, by topic name, the offset of the first input record that the state does not reflect. */
+    /**
+     * Returns, by topic name, the offset of the first input record that the state does not reflect. An ordered repartition
+     * stage is not processed by offset: the state reflects all records below its offset, and can reflect further ones.
+     */
     SortedMap<String, Long> getInputOffsets();
 
     /** Returns the stream time of the commit, by which entries are expired. */

@@ -1,11 +1,11 @@
 package dev.attest.execution;
 
-import java.util.Objects;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;

@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import java.util.stream.IntStream;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;

@@ -24,7 +24,9 @@ record StageOrigin(int depth, long sourceId, int layoutId) {
 
     static StageOrigin create(int depth, int partition, int inputId, int layoutId) {
         return new StageOrigin(
-                Math.min(depth, Byte.MAX_VALUE), ((partition + 1L) << Integer.SIZE) | Integer.toUnsignedLong(inputId), layoutId);
+                Math.min(depth, Byte.MAX_VALUE),
+                ((partition + 1L) << Integer.SIZE) | Integer.toUnsignedLong(inputId),
+                layoutId);
     }
 
     /** Removes the header from {@code headers}, and returns its content. */
@@ -34,7 +36,10 @@ record StageOrigin(int depth, long sourceId, int layoutId) {
         byte[] value = header == null ? null : header.value();
         return value == null || value.length != VALUE_BYTES || value[0] != VERSION
                 ? UNKNOWN
-                : new StageOrigin(Math.max(1, value[1]), ByteBuffer.wrap(value).getLong(2), ByteBuffer.wrap(value).getInt(2 + Long.BYTES));
+                : new StageOrigin(
+                        Math.max(1, value[1]),
+                        ByteBuffer.wrap(value).getLong(2),
+                        ByteBuffer.wrap(value).getInt(2 + Long.BYTES));
     }
 
     Header encodeHeader() {
@@ -43,7 +48,8 @@ record StageOrigin(int depth, long sourceId, int layoutId) {
                 ByteBuffer.allocate(VALUE_BYTES)
                         .put(VERSION)
                         .put((byte) depth)
-                        .putLong(sourceId).putInt(layoutId)
+                        .putLong(sourceId)
+                        .putInt(layoutId)
                         .array());
     }
 }

@@ -1,14 +1,14 @@
 package dev.attest.execution;
 
-import java.util.Collections;
-import java.util.Collection;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.attest.store.InputProgress;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**

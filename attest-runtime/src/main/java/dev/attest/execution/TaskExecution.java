@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import java.util.Set;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.Partitioning;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -237,7 +237,10 @@ final class TaskScope implements TaskContext {
         return stageDepths == null
                 ? null
                 : StageOrigin.create(
-                        clocks.getDepth() + 1, getPartition(), currentInput == null ? 0 : currentInput.getInputId(), stageDepths.findLayoutId());
+                        clocks.getDepth() + 1,
+                        getPartition(),
+                        currentInput == null ? 0 : currentInput.getInputId(),
+                        stageDepths.findLayoutId());
     }
 
     boolean isRecordRepartitioned() {

@@ -42,7 +42,14 @@ class StageDepthChangeTest {
         ADD_UNRELATED_STAGE
     }
 
-    private Deployment deployment = createDeployment(1);
+    private final Deployment deployment = new Deployment(
+            1,
+            "input",
+            "audit",
+            "output",
+            STAGE.resolveName(TestDriver.APPLICATION_ID),
+            ADDED.resolveName(TestDriver.APPLICATION_ID));
+    private int sentCount;
 
     @ParameterizedTest
     @EnumSource
@@ -62,22 +69,22 @@ class StageDepthChangeTest {
         assertThat(listReminders()).containsExactly("C reminder");
     }
 
-    static Stream<Arguments> listChangesAndSeeds() {
+    static Stream<Arguments> listChangesAndWorkerCounts() {
         return Stream.of(Change.ADD_INPUT, Change.CHANGE_MODE, Change.ADD_UNRELATED_STAGE)
-                .flatMap(change -> IntStream.rangeClosed(1, 3).mapToObj(seed -> Arguments.of(change, seed)));
+                .flatMap(change -> IntStream.rangeClosed(1, 3).mapToObj(count -> Arguments.of(change, count)));
     }
 
-    /** Every third order is paid too late. The worker is killed with records in the stage's topic and buffers. */
+    /** Every third order is paid too late. The workers are killed in turn, with records in the stage's topic and buffers. */
     @ParameterizedTest
-    @MethodSource("listChangesAndSeeds")
-    void recordsInFlightKeepTheirOrderAndTheirTimers(Change change, int seed) {
-        deployment = createDeployment(seed);
-        deployment.deploy(createVersion(change, false), 0);
+    @MethodSource("listChangesAndWorkerCounts")
+    void recordsInFlightKeepTheirOrderAndTheirTimers(Change change, int workerCount) {
+        deployment.deploy(
+                createVersion(change, false), IntStream.range(0, workerCount).toArray());
         List<String> expected = new ArrayList<>();
         int roundCount = 400;
         for (int round = 0; round < 4 * roundCount; round++) {
-            if (round % roundCount == roundCount / 2) {
-                deployment.restartWorker(0, createVersion(change, round / roundCount % 2 == 0));
+            if (round % 50 == 0 && round % roundCount / 50 < workerCount) {
+                deployment.restartWorker(round % roundCount / 50, createVersion(change, round / roundCount % 2 == 0));
             }
             long timeMs = 100L * round;
             boolean isLate = round % 3 == 0;
@@ -90,32 +97,18 @@ class StageDepthChangeTest {
         assertThat(listResults()).isEqualTo(expected);
     }
 
-    private static Deployment createDeployment(long seed) {
-        return new Deployment(
-                seed,
-                "input",
-                "audit",
-                "output",
-                STAGE.resolveName(TestDriver.APPLICATION_ID),
-                ADDED.resolveName(TestDriver.APPLICATION_ID));
-    }
-
     private static Application createVersion(Change change, boolean isChanged) {
-        ApplicationBuilder builder =
-                switch (change) {
-                    case ADD_INPUT ->
-                        isChanged
-                                ? createOrders(InputMode.MERGED, STAGE)
-                                        .addInput(AUDIT, InputMode.UNTIMED, task -> record -> {})
-                                : createOrders(InputMode.MERGED, STAGE);
-                    case CHANGE_MODE ->
-                        createOrders(isChanged ? InputMode.MERGED : InputMode.UNTIMED, STAGE)
-                                .addInput(AUDIT, InputMode.UNTIMED, task -> record -> {});
-                    case ADD_STAGE_IN_FRONT ->
-                        isChanged ? createTwoStages(ADDED) : createOrders(InputMode.UNTIMED, STAGE);
-                    case ADD_UNRELATED_STAGE ->
-                        isChanged ? createTwoStages(STAGE) : createOrders(InputMode.UNTIMED, STAGE);
-                };
+        ApplicationBuilder builder = switch (change) {
+            case ADD_INPUT ->
+                isChanged
+                        ? createOrders(InputMode.MERGED, STAGE).addInput(AUDIT, InputMode.UNTIMED, task -> record -> {})
+                        : createOrders(InputMode.MERGED, STAGE);
+            case CHANGE_MODE ->
+                createOrders(isChanged ? InputMode.MERGED : InputMode.UNTIMED, STAGE)
+                        .addInput(AUDIT, InputMode.UNTIMED, task -> record -> {});
+            case ADD_STAGE_IN_FRONT -> isChanged ? createTwoStages(ADDED) : createOrders(InputMode.UNTIMED, STAGE);
+            case ADD_UNRELATED_STAGE -> isChanged ? createTwoStages(STAGE) : createOrders(InputMode.UNTIMED, STAGE);
+        };
         return builder.build();
     }
 
@@ -155,7 +148,7 @@ class StageDepthChangeTest {
             String[] fields = event.split(" ", -1);
             deployment.cluster.append(new ProducerRecord<>(
                     "input",
-                    0,
+                    sentCount++ % Deployment.TASK_COUNT,
                     Long.valueOf(fields[2]),
                     fields[0].getBytes(StandardCharsets.UTF_8),
                     fields[1].getBytes(StandardCharsets.UTF_8)));
@@ -170,6 +163,8 @@ class StageDepthChangeTest {
     }
 
     private List<String> listReminders() {
-        return listResults().stream().filter(value -> value.endsWith("reminder")).toList();
+        return listResults().stream()
+                .filter(value -> value.endsWith("reminder"))
+                .toList();
     }
 }

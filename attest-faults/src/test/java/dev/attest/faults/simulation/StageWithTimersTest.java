@@ -1,9 +1,6 @@
 package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.attest.api.Partitioner;
-import java.util.stream.IntStream;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
@@ -11,6 +8,7 @@ import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
@@ -25,6 +23,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
