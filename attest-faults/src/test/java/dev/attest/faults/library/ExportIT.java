@@ -193,6 +193,7 @@ class ExportIT {
         }
     }
 
+    /** Waits for at least {@code resultCount} results, then reads to the output's last stable offsets. */
     static List<ConsumerRecord<String, String>> readResults(LocalCluster source, PaymentsJob job, long resultCount) {
         Map<String, Object> settings = Map.of(
                 "bootstrap.servers",
@@ -211,6 +212,11 @@ class ExportIT {
             await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> {
                 consumer.poll(Duration.ofMillis(50)).forEach(results::add);
                 return results.size() >= resultCount;
+            });
+            Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment());
+            await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> {
+                consumer.poll(Duration.ofMillis(50)).forEach(results::add);
+                return endOffsets.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
             });
         }
         return results;
