@@ -4,7 +4,6 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.runtime.Stall;
 import dev.attest.store.CommitPoint;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Corrects slow workers' clocks as an operator does after {@link Stall.Cause#CLOCK_DISAGREEMENT}, but only if a gap in
@@ -18,7 +17,7 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
                 .flatMap(status -> status.report().copies().stream())
                 .anyMatch(copy -> copy.stall() != null
                         && copy.stall().cause() == Stall.Cause.CLOCK_DISAGREEMENT
-                        && hasInputGap(history.getLastCommit(copy.partition())));
+                        && hasInputGap(copy.partition()));
         if (isJustified) {
             environment.recorder().note("slow clocks corrected", "");
             fleet.listProcesses().stream()
@@ -29,10 +28,20 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
         }
     }
 
-    private boolean hasInputGap(@Nullable CommitPoint lastCommit) {
-        return lastCommit != null
-                && producer.getLastEventTimeMs()
-                                - lastCommit.header().progress().streamTimeMs()
-                        > MAX_GAP_MS;
+    /** Returns whether an input's next record is over {@link #MAX_GAP_MS} ahead of stream time. A backlog is no gap. */
+    private boolean hasInputGap(int partition) {
+        CommitPoint lastCommit = history.getLastCommit(partition);
+        if (lastCommit == null) {
+            return false;
+        }
+        long limitMs = lastCommit.header().progress().streamTimeMs() + MAX_GAP_MS;
+        return producer.getLastEventTimeMs() > limitMs
+                && environment.getTopics().inputs().stream()
+                        .flatMap(topic -> environment
+                                .getPartition(topic, partition)
+                                .readCommitted(history.getFirstUnprocessed(topic, partition))
+                                .stream()
+                                .limit(1))
+                        .anyMatch(record -> record.timestamp() > limitMs);
     }
 }
