@@ -45,7 +45,7 @@ abstract class LoadedFleetTestBase {
                 getTruncationDelayMs(),
                 30_000,
                 getMaxFeatureLevel());
-        StoreOptions storeOptions = new StoreOptions(4 << 20, 20_000, 5_000, 64 << 20, 1, 0, 4, 512);
+        StoreOptions storeOptions = new StoreOptions(4 << 20, getMemtableBytes(), 5_000, 64 << 20, 1, 0, 4, 512);
         Scenario scenario = new Scenario(
                 taskCount,
                 workerCount,
@@ -57,7 +57,7 @@ abstract class LoadedFleetTestBase {
                 5,
                 10_000,
                 0,
-                0,
+                getMaxJobDelayMs(),
                 300,
                 30,
                 1,
@@ -99,6 +99,14 @@ abstract class LoadedFleetTestBase {
 
     long getWriteBufferBytes() {
         return 1 << 20;
+    }
+
+    long getMemtableBytes() {
+        return 20_000;
+    }
+
+    long getMaxJobDelayMs() {
+        return 0;
     }
 
     /** Called before the first worker starts. */

@@ -1,0 +1,75 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.KnownBug;
+import dev.attest.peer.PeerService;
+import dev.attest.runtime.TransferSettings;
+import dev.attest.task.PhaseName;
+import org.junit.jupiter.api.Test;
+
+/** Both workers have equally slow disks, whose flushes limit the owner's commits and the standby's replay. */
+class SlowDiskStandbyTest extends LoadedFleetTestBase {
+    private static final long CATCH_UP_TIMEOUT_MS = 120_000;
+
+    @Override
+    long getMemtableBytes() {
+        return 200;
+    }
+
+    @Override
+    long getMaxJobDelayMs() {
+        return 2_000;
+    }
+
+    @Override
+    void addObservers() {
+        fleet.machines()
+                .get(0)
+                .setOnNextStart(
+                        process -> process.configureTransfers(new TransferSettings(1L << 30, 0), ResponseFilter.NONE));
+    }
+
+    @Test
+    void standbyCatchesUpUnderLoadByATransfer() {
+        startStandby(ResponseFilter.NONE);
+
+        assertThat(waitForStandby(CATCH_UP_TIMEOUT_MS)).isTrue();
+    }
+
+    @Test
+    @KnownBug("catch-up under load")
+    void standbyCatchesUpUnderLoadByReplay() {
+        startStandby((service, response) -> {
+            if (service == PeerService.FILE) {
+                response[0] ^= 1;
+            }
+            return response;
+        });
+
+        boolean hasCaughtUpUnderLoad = waitForStandby(CATCH_UP_TIMEOUT_MS);
+        producer.stop();
+
+        assertThat(waitForStandby(5 * CATCH_UP_TIMEOUT_MS)).as("catch-up without load").isTrue();
+        assertThat(wipes).isEmpty();
+        assertThat(hasCaughtUpUnderLoad).as("catch-up under load").isTrue();
+    }
+
+    private void startStandby(ResponseFilter filter) {
+        startWorkers(1, 1, 1, 120_000);
+        Machine machine = fleet.machines().get(1);
+        machine.setOnNextStart(process -> process.configureTransfers(new TransferSettings(1L << 30, 0), filter));
+        machine.setEnabled(true);
+    }
+
+    /** Returns whether the standby has caught up within {@code timeoutMs}. */
+    private boolean waitForStandby(long timeoutMs) {
+        for (long elapsedMs = 0; elapsedMs < timeoutMs; elapsedMs += 1_000) {
+            runFor(1_000);
+            if (countCopies(PhaseName.STANDBY) == 1) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
