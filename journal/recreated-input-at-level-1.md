@@ -14,4 +14,4 @@
 
 **Rejected.** Kafka deletes a group's offsets with their topic, so a remaining offset could prove that the topic is the same. But 0.2.0 keeps publishing the position of a removed input, also into a recreated topic.
 
-**Cost of the second fix.** The task also halts if the topic is the same, because the two cases leave the same records. `attest verify` does not predict this halt.
+**Cost of the second fix.** The task also halts if the topic is the same, because the two cases leave the same records. That is a known issue, which `RetainedInputTest` shows. `attest verify` does not predict this halt.

@@ -3,7 +3,6 @@ package dev.attest.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Partitioning;
@@ -12,6 +11,7 @@ import dev.attest.api.Topic;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.faults.KnownBug;
 import dev.attest.log.Topics;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
@@ -79,7 +79,11 @@ class RetainedInputTest {
     /** Runs a worker for 15 s, and throws if its task halts. */
     private void runWorker(ApplicationBuilder builder) {
         DriverWorker worker = new DriverWorker(
-                new ApplicationProgram(builder.build(), TestDriver.APPLICATION_ID), scheduler, scheduler, cluster, disk);
+                new ApplicationProgram(builder.build(), TestDriver.APPLICATION_ID),
+                scheduler,
+                scheduler,
+                cluster,
+                disk);
         scheduler.runFor(15_000);
         worker.throwNextHalt();
         worker.kill();

@@ -216,7 +216,8 @@ class ExportIT {
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment());
             await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> {
                 consumer.poll(Duration.ofMillis(50)).forEach(results::add);
-                return endOffsets.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+                return endOffsets.entrySet().stream()
+                        .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
             });
         }
         return results;

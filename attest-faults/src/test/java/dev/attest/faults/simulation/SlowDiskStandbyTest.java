@@ -50,7 +50,9 @@ class SlowDiskStandbyTest extends LoadedFleetTestBase {
         boolean hasCaughtUpUnderLoad = waitForStandby(CATCH_UP_TIMEOUT_MS);
         producer.stop();
 
-        assertThat(waitForStandby(5 * CATCH_UP_TIMEOUT_MS)).as("catch-up without load").isTrue();
+        assertThat(waitForStandby(5 * CATCH_UP_TIMEOUT_MS))
+                .as("catch-up without load")
+                .isTrue();
         assertThat(wipes).isEmpty();
         assertThat(hasCaughtUpUnderLoad).as("catch-up under load").isTrue();
     }
