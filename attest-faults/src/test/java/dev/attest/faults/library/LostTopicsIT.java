@@ -77,7 +77,7 @@ class LostTopicsIT {
                                         .description(flagId))
                                 .transactionTimeoutMs())
                         .as("transaction timeout of %s", flagId)
-                        .isEqualTo(2));
+                        .isEqualTo(60_000));
         application.stopWorker();
         return Files.move(application.getJob().getStateDirectory(0), directory.resolve(applicationId + "-former"));
     }

@@ -117,7 +117,10 @@ public final class KafkaLog implements Log {
         publishedOffsets = new PublishedOffsetLookup(requests, topics.applicationId());
         receiptPublisher = new ReceiptPublisher(requests, publishedOffsets, topics.applicationId());
         stateFlag = new StateFlag(
-                requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.getStateFlagId());
+                requests,
+                requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION),
+                topics.getStateFlagId(),
+                settings.getTransactionTimeoutMs());
         offsetPublisher = new OffsetPublisher(
                 requests, requests.getDefaultPolicy().withConnection(BACKGROUND_CONNECTION), topics.applicationId());
     }
