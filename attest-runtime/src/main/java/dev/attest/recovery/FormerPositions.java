@@ -65,11 +65,14 @@ final class FormerPositions {
 
     /** Returns the progress of a commit in the pinned changelog. A repin has marked the positions that lack a topic ID. */
     static InputProgress getProgress(DamagedLog log, int partition, CommitHeader lastCommit) {
+        // A lost tail can end before the repin's commit. No topic ID occurs on two clusters.
+        boolean isSameCluster = log.getDescription().topics().values().stream()
+                .anyMatch(topic -> lastCommit.progress().topicIds().containsValue(topic.id()));
         return markPositions(
                 log,
                 lastCommit.progress(),
                 new AddedInputIds(log, partition, lastCommit)::findPinnedId,
-                false,
+                isSameCluster,
                 log::isRemoved);
     }
 

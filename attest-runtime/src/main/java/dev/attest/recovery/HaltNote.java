@@ -20,6 +20,8 @@ enum HaltNote {
     DIVERGED("state and results can differ"),
     /** A position was moved after the comparison with the results, whose offsets no longer apply. */
     MOVED("input moved"),
+    /** A disk has imports that the changelog and the import topic have lost. */
+    IMPORT_ON_DISK("import only on a disk"),
     /** A reseed has left the earlier commits for a {@link Rewind}. The resume deletes them. */
     UNTRUNCATED("mirrored commits kept");
 

@@ -66,6 +66,15 @@ final class InputProbe {
         return new InputPosition(offset, NO_EPOCH);
     }
 
+    /** Returns whether {@code input} has lost its end, and with it records that a task at {@code position} has read. */
+    static boolean hasLostRecords(DamagedLog log, TopicPartition input, InputPosition position) {
+        if (position.offset() <= 0) {
+            return false;
+        }
+        InputPosition unread = findFirstUnread(log, input, position);
+        return unread == null || unread.offset() < position.offset();
+    }
+
     /**
      * Returns the position of the first retained record that a task at {@code position} has not read: that position, the
      * point of divergence or the log start. Returns null if the brokers cannot tell.

@@ -69,10 +69,9 @@ final class PositionPlan {
             isMoved = true;
         }
         if (task != null && isFormer && !keepsOffsets) {
-            moveToOtherTopic(task, position, target);
-            if (hasAttributes()) {
-                progress = FormerResults.recordLastResult(
-                        progress,
+            if (!replayRecreatedInput(task, position, target)) {
+                moveToOtherTopic(task, position, target);
+                recordFormerResult(
                         task.results().findRecord(0),
                         Math.max(
                                 target.offset(),
@@ -144,6 +143,27 @@ final class PositionPlan {
                     + " --repeat-results to accept the replayed state");
         }
         progress = rewind.getProgress();
+    }
+
+    /**
+     * Keeps the imports that only the state has, and continues where the import topic has diverged. Follows {@link
+     * #alignResults}, since a rewind counts back from the position.
+     */
+    void resolveLostImports() {
+        LostImports imports = LostImports.forTask(log, partition);
+        if (imports == null) {
+            return;
+        }
+        String loss = policy.mayRepeat() ? null : imports.describeLoss(progress);
+        if (loss != null) {
+            throw createRefusal(loss + ". Reseed from a disk that has those imports, or pass --repeat-results and"
+                    + " import the rows again");
+        }
+        InputPosition position = imports.findLostPosition(progress, true);
+        InputPosition unread = position == null ? null : InputProbe.findFirstUnread(log, imports.partition(), position);
+        if (unread != null) {
+            progress = InputMoves.movePosition(progress, imports.partition(), unread, false, policy);
+        }
     }
 
     /** Follows every move, since it needs the final position in the import topic. */
@@ -240,6 +260,51 @@ final class PositionPlan {
             var records = task.inputs().readRecords(startOffset, resultsEnd, Integer.MAX_VALUE);
             boolean canReplay = task.canReplay(records, task.countResultsFrom(startOffset), false);
             planReplay(task, offset, canReplay ? new OffsetRange(offset, resultsEnd) : null);
+        }
+    }
+
+    /** Returns whether lost commits have already read the current topic, and plans the replay of their results. */
+    private boolean replayRecreatedInput(TaskResults task, InputPosition position, InputPosition target) {
+        RecreatedInput recreated = new RecreatedInput(log, task, position);
+        if (!isUncertain && !recreated.provesLostCommits()) {
+            return false;
+        }
+        String topic = task.input().topic();
+        String state = "its state ends at offset " + FormerPositions.formatOffset(position);
+        String remedy = ". Reseed from a newer disk, or pass --repeat-results to continue with a state that can lack"
+                + " records with results";
+        int resultCount = recreated.getResultCount();
+        if (!policy.mayRepeat() && !policy.isMatchConfirmed()) {
+            RecordSummary restart = recreated.findOffsetRestart();
+            if (restart != null) {
+                throw createRefusal(state + ", and its results start again at offset " + restart.inputOffset() + " of "
+                        + topic + ", as after a recreation" + remedy + ". Pass --results-match if the state has them");
+            }
+            requireAcceptance(
+                    resultCount == 0 || recreated.hasStateBoundary(),
+                    state + ", and the output retains no result before those of the current " + topic + remedy
+                            + ". Pass --results-match if the state has every result of the former topic");
+        }
+        if (resultCount == 0) {
+            return false;
+        }
+        OffsetRange range = recreated.findReplayRange(target.offset());
+        if (range == null) {
+            requireAcceptance(
+                    policy.mayRepeat(),
+                    state + ", and its results at offset " + task.getEndOffset() + " of the current " + topic
+                            + ", but the input cannot reproduce the results in between" + remedy);
+            return false;
+        }
+        progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
+        planReplay(task, FormerPositions.getOriginalOffset(position), range);
+        recordFormerResult(task.results().findRecord(resultCount), range.start());
+        return true;
+    }
+
+    private void recordFormerResult(@Nullable RecordSummary lastResult, long endOffset) {
+        if (hasAttributes()) {
+            progress = FormerResults.recordLastResult(progress, lastResult, endOffset);
         }
     }
 

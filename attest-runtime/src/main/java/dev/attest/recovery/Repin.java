@@ -212,8 +212,8 @@ public final class Repin {
         var ids = FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
                 .orElse(formerIds);
         Set<HaltNote> notes = isRecreated
-                ? EnumSet.of(HaltNote.DIVERGED)
-                : EnumSet.of(HaltNote.DIVERGED, HaltNote.UNVERIFIED, HaltNote.UNTRUNCATED);
+                ? EnumSet.of(HaltNote.DIVERGED, HaltNote.IMPORT_ON_DISK)
+                : EnumSet.of(HaltNote.DIVERGED, HaltNote.UNVERIFIED, HaltNote.UNTRUNCATED, HaltNote.IMPORT_ON_DISK);
         notes.removeIf(note -> !note.isSet(log, partition));
         ControlRecord halt =
                 new ControlRecord.Halt(partition, FormerTopicIds.appendIds(reason, ids) + HaltNote.formatNotes(notes));

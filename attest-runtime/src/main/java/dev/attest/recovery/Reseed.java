@@ -185,9 +185,14 @@ public final class Reseed {
                                 mayNeedRewind
                                         ? Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED)
                                         : Set.of(HaltNote.RESEEDED),
-                                Set.of());
+                                hasLostImports(log, partition, progress) ? Set.of(HaltNote.IMPORT_ON_DISK) : Set.of());
                     }
                 });
+    }
+
+    private static boolean hasLostImports(DamagedLog log, int partition, InputProgress progress) {
+        LostImports imports = LostImports.forTask(log, partition);
+        return imports != null && imports.findLostPosition(progress, true) != null;
     }
 
     /** Commits the whole state of {@code store}, which is that at {@code source}, with {@code progress}. */
@@ -247,7 +252,7 @@ public final class Reseed {
                                 FormerPositions.getOffset(first, topic) == FormerPositions.getOffset(second, topic));
     }
 
-    /** A higher offset covers more only if the input still has the history in which the disk read it. */
+    /** A higher offset covers more only if the input still has the history in which the disk read it, or it has lost imports. */
     private static boolean coversPosition(
             DamagedLog log, TopicPartition input, @Nullable InputPosition disk, InputPosition logged) {
         if (disk == null) {
@@ -261,7 +266,13 @@ public final class Reseed {
             return lead >= 0;
         }
         InputPosition unread = InputProbe.findFirstUnread(log, input, disk);
-        return unread != null && unread.offset() > logged.offset();
+        if (unread != null && unread.offset() > logged.offset() && !InputProbe.hasLostRecords(log, input, disk)) {
+            return true;
+        }
+        LostImports imports = LostImports.forTask(log, input.partition());
+        return imports != null && imports.partition().equals(input)
+                ? imports.continuesPosition(disk, logged)
+                : unread != null && unread.offset() > logged.offset();
     }
 
     private static void applyCommit(DamagedLog log, OperatorSession session, TaskStore store, CommittedRecord commit) {

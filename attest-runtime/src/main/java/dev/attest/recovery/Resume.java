@@ -61,6 +61,7 @@ public final class Resume {
         }
         plan.resolveFailedReplay();
         plan.alignResults();
+        plan.resolveLostImports();
         plan.orderImports();
         return plan;
     }

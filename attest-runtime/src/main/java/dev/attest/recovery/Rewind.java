@@ -100,7 +100,17 @@ record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target, Map<
                         found.set(new Rewind(log, input, commit, new TreeMap<>()));
                     }
                 });
-        return found.get();
+        Rewind rewind = found.get();
+        return rewind == null || rewind.dropsLostRecords(Objects.requireNonNull(previous.get())) ? null : rewind;
+    }
+
+    /** Returns whether another input has lost records that the task has read between the target and {@code last}. */
+    private boolean dropsLostRecords(CommitHeader last) {
+        return last.progress().positions().entrySet().stream()
+                .anyMatch(entry -> distances.getOrDefault(entry.getKey(), 0L) > 0
+                        && !FormerPositions.isFormer(entry.getValue())
+                        && InputProbe.hasLostRecords(
+                                log, new TopicPartition(entry.getKey(), input.partition()), entry.getValue()));
     }
 
     /** Adds what the task has read between two consecutive commits. Returns false if that is unknown. */

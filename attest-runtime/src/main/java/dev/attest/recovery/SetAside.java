@@ -10,6 +10,7 @@ import dev.attest.task.Verdict;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,6 +25,7 @@ public final class SetAside {
         TaskInspector inspector = new TaskInspector(environment.getFileSystem(), path);
         Path targetDirectory = path.resolve("set-aside")
                 .resolve(Long.toString(environment.getClock().getEpochMs()));
+        List<Integer> tasksWithLostImports = new ArrayList<>();
         try (StateDirectory locked = environment.lockDirectory(path)) {
             for (int partition : locked.listPartitions()) {
                 if (!partitions.isEmpty() && !partitions.contains(partition)) {
@@ -33,7 +35,12 @@ public final class SetAside {
                 if (verdict.kind() != Verdict.Kind.HALT) {
                     continue;
                 }
-                if (mayRepeatResults || isReplaceable(log, partition)) {
+                if (!mayRepeatResults && hasOnlyCopyOfImport(log, inspector, partition)) {
+                    tasksWithLostImports.add(partition);
+                    log.applyChange(
+                            "note that task " + partition + " needs the imports on this disk",
+                            () -> HaltNote.updateNotes(log, partition, Set.of(HaltNote.IMPORT_ON_DISK), Set.of()));
+                } else if (mayRepeatResults || isReplaceable(log, partition)) {
                     Path copy = path.resolve(Integer.toString(partition));
                     Path target = targetDirectory.resolve(copy.getFileName());
                     log.applyChange("move " + copy + " to " + target + ", because " + verdict.reason(), () -> {
@@ -46,6 +53,23 @@ public final class SetAside {
                 }
             }
         }
+        if (!tasksWithLostImports.isEmpty()) {
+            throw new IllegalStateException("kept the copies of tasks " + tasksWithLostImports
+                    + ", because they have imports that the changelog and the import topic have lost. Reseed those tasks"
+                    + " from this disk, or pass --repeat-results and import the rows again");
+        }
+    }
+
+    private static boolean hasOnlyCopyOfImport(DamagedLog log, TaskInspector inspector, int partition) {
+        LostImports imports =
+                partition < log.getSource().getPartitionCount() ? LostImports.forTask(log, partition) : null;
+        TaskReport.Content content =
+                imports == null ? null : inspector.inspectTask(partition).content();
+        return imports != null
+                && content != null
+                && imports.isOnlyCopy(
+                        content.commit().header().progress(),
+                        content.identity().equals(log.getSource().getIdentity(partition)));
     }
 
     /** A foreign copy can be the last one of a mirrored task, or of one that has lost its changelog and not run since. */

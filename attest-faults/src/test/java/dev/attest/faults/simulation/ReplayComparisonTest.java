@@ -6,38 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.faults.simulation.history.Event;
-import dev.attest.log.ProducerRecords;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.payments.ImportBatch;
-import dev.attest.payments.Total;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.store.StoreDefinition;
-import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After lost commits, a task writes a new result only if its replay has reproduced the committed ones. */
-class ReplayComparisonTest extends RecoveryTestBase {
-    private static final byte[] MERCHANT = "merchant".getBytes(UTF_8);
-
-    private SimulatedPartition changelog;
-    private SimulatedPartition output;
-    private long keptEndOffset;
-    private long streamTimeMs;
-
-    @BeforeEach
-    void recordKeptCommit() {
-        changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
-        output = environment.getPartition("totals", 0);
-        keptEndOffset = changelog.getOffsets().end();
-        streamTimeMs = readDiskCommit().progress().streamTimeMs();
-    }
-
+class ReplayComparisonTest extends PaymentRecoveryTestBase {
     @Test
     void importedIdsKeepTheirOrderWithThePayments() {
         importId("first", streamTimeMs);
@@ -184,6 +166,8 @@ class ReplayComparisonTest extends RecoveryTestBase {
         appendPayment("first", 1);
         runWorker();
         environment.getPartition(getImportTopic(), 0).loseTail(0);
+        // 'set-aside' would refuse to move a copy that has the import.
+        machine.replaceDisk(StateDisk.createEmpty(2));
         loseCommitsAndResume();
 
         assertHaltAndAcceptance("another total", 101);
@@ -242,12 +226,6 @@ class ReplayComparisonTest extends RecoveryTestBase {
                 .containsExactly(expectedOffset);
     }
 
-    private void assertNextTotal(long expectedTotal) {
-        appendPayment("next", 100);
-        assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":" + expectedTotal + ",");
-        assertThat(ReplayExpectation.isPending(readDiskCommit().progress())).isFalse();
-    }
-
     private void assertHaltAndAcceptance(String expectedCause, long expectedTotal) {
         appendPayment("next", 100);
         for (int attempt = 0; attempt < 2; attempt++) {
@@ -298,40 +276,5 @@ class ReplayComparisonTest extends RecoveryTestBase {
         changelog.loseTail(keptEndOffset);
         assertThat(runWorker()).isEmpty();
         runAction(RecoveryTestBase::setCopiesAside);
-    }
-
-    /** Returns the new results. */
-    private List<String> runWorker() {
-        long endOffset = output.getOffsets().end();
-        machine.setEnabled(true);
-        runFor(20_000);
-        stopWorker();
-        return output.readCommitted(endOffset).stream()
-                .map(record -> new String(record.value(), UTF_8))
-                .toList();
-    }
-
-    private void appendPayment(String id, long amountMinor) {
-        appendPayment(id, amountMinor, streamTimeMs);
-    }
-
-    private void appendPayment(String id, long amountMinor, long timestampMs) {
-        String value = "{\"payment_id\":\"" + id + "\",\"amount_minor\":" + amountMinor + ",\"currency\":\"EUR\"}";
-        environment
-                .cluster()
-                .append(ProducerRecords.createRecord(
-                        input, 0, timestampMs, MERCHANT, value.getBytes(UTF_8), List.of()));
-    }
-
-    private void importId(String id, long timestampMs) {
-        ImportBatch batch = new ImportBatch();
-        batch.addId(MERCHANT, id.getBytes(UTF_8), timestampMs);
-        appendImport(null, batch);
-    }
-
-    private void importTotal(long totalMinor) {
-        ImportBatch batch = new ImportBatch();
-        batch.addTotal(MERCHANT, "EUR".getBytes(UTF_8), new Total(totalMinor, 1));
-        appendImport(null, batch);
     }
 }

@@ -266,6 +266,8 @@ class ResultAlignmentTest extends RecoveryTestBase {
         loseCommits(50);
         runAction(RecoveryTestBase::setCopiesAside);
         runAction(RecoveryTestBase::resumeTask);
+        // A worker whose clock is days slow would wait at that timestamp instead of replaying it.
+        machine.setOnNextStart(process -> process.getClock().setEpochOffsetMs(0));
 
         assertThat(countResultsOfOneMoreInput()).isZero();
         assertThat(readLastHaltReason()).contains("another status");

@@ -1,0 +1,142 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
+import dev.attest.recovery.SetAside;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The import topic has lost a processed import, so that only a state has its rows. */
+class LostImportRecoveryTest extends PaymentRecoveryTestBase {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void diskWithTheImportIsReseeded(int keptImportCount) {
+        importTotal(500);
+        importId("unrelated", streamTimeMs);
+        importTotal(1_000);
+        runWorker();
+        loseCommitsAndImports(keptImportCount);
+
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(1_100);
+    }
+
+    @Test
+    void importAfterTheLossIsProcessedToo() {
+        importTotal(1_000);
+        runWorker();
+        loseCommitsAndImports(0);
+        importId("later", streamTimeMs);
+
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(1_100);
+        appendPayment("later", 1);
+        assertThat(runWorker()).singleElement().asString().contains("duplicate");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskWithMoreImportsPrevailsInEitherOrder(boolean isNewerFirst) {
+        importId("unrelated", streamTimeMs);
+        runWorker();
+        StateDisk older = machine.getDisk().copy(2);
+        importTotal(1_000);
+        runWorker();
+        loseCommitsAndImports(0);
+
+        for (StateDisk disk : isNewerFirst ? List.of(machine.getDisk(), older) : List.of(older, machine.getDisk())) {
+            runAction(disk, RecoveryTestBase::reseedTask);
+            runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), false, ResultPolicy.EXACT));
+        }
+        runAction(older, RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(1_100);
+    }
+
+    @Test
+    void setAsideAndResumeAreRefusedUntilTheReseed() {
+        importTotal(1_000);
+        runWorker();
+        loseCommitsAndImports(0);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::setCopiesAside)).hasMessageContaining("have imports");
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("only a disk");
+
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        assertNextTotal(1_100);
+    }
+
+    @Test
+    void diskThatIsAheadOfTheResultsIsKeptUntilTheOperatorAcceptsTheLoss() {
+        long outputEndOffset = output.getOffsets().end();
+        importTotal(1_000);
+        runWorker();
+        appendPayment("first", 1);
+        runWorker();
+        output.loseTail(outputEndOffset);
+        loseCommitsAndImports(0);
+        runAction(RecoveryTestBase::reseedTask);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::setCopiesAside)).hasMessageContaining("have imports");
+
+        runAction(log -> SetAside.moveCopies(log, PARTITIONS, StateDisk.DIRECTORY, true));
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, REPEAT));
+        assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":1,");
+    }
+
+    @Test
+    void importThatOnlyTheConsumerGroupShowsIsRefused() {
+        importTotal(1_000);
+        runWorker();
+        machine.replaceDisk(StateDisk.createEmpty(2));
+        loseCommitsAndImports(0);
+        RecoverProcess process = new RecoverProcess(environment, fleet, history, machine.getDisk());
+        process.setPublishedOffsets(Map.of(new TopicPartition(getImportTopic(), 0), 1L));
+
+        assertThatThrownBy(() -> process.runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContaining("up to offset 1, which now ends at offset 0");
+    }
+
+    @Test
+    void rewindBeforeTheImportIsRefused() {
+        long outputEndOffset = output.getOffsets().end();
+        appendPayment("first", 1);
+        runWorker();
+        importTotal(1_000);
+        runWorker();
+        keptEndOffset = changelog.getOffsets().end();
+        appendPayment("second", 1);
+        runWorker();
+        output.loseTail(outputEndOffset);
+        loseCommitsAndImports(0);
+        runAction(RecoveryTestBase::setCopiesAside);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContaining("the later imports cannot be read again");
+    }
+
+    private void loseCommitsAndImports(long importEndOffset) {
+        environment.getPartition(getImportTopic(), 0).loseTail(importEndOffset);
+        changelog.loseTail(keptEndOffset);
+        assertThat(runWorker()).isEmpty();
+    }
+}

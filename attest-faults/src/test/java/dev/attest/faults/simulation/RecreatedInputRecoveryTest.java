@@ -1,0 +1,166 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The recovered state has a position in a former input topic, and lost commits have read a later one. */
+class RecreatedInputRecoveryTest extends PaymentRecoveryTestBase {
+    private StateDisk keptDisk;
+
+    @BeforeEach
+    void copyDisk() {
+        keptDisk = machine.getDisk().copy(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resultsOfTheCurrentTopicAreReplayed(boolean deletesChangelog) {
+        recreateInputAndProcess("first", "second");
+        if (deletesChangelog) {
+            machine.replaceDisk(keptDisk);
+            recreateTopic(environment.getTopics().getChangelog());
+            runAction(Repin::replaceIdentity);
+        } else {
+            restoreKeptState();
+        }
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(102);
+    }
+
+    @Test
+    void currentTopicThatIsLongerThanTheFormerOneIsReplayedFromItsStart() {
+        recreateInputAndProcess("first");
+        keptDisk = machine.getDisk().copy(3);
+        keptEndOffset = changelog.getOffsets().end();
+        recreateInputAndProcess("second", "third", "fourth");
+        restoreKeptState();
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(104);
+    }
+
+    @Test
+    void secondLossExtendsTheReplay() {
+        recreateInputAndProcess("first");
+        restoreKeptState();
+        runAction(RecoveryTestBase::resumeTask);
+        keptEndOffset = changelog.getOffsets().end();
+        appendPayment("second", 1);
+        assertThat(runWorker()).hasSize(1);
+        restoreKeptState();
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(102);
+    }
+
+    @Test
+    void moveToTheEndOfTheResultsReplaysThem() {
+        recreateInputAndProcess("first", "second");
+        restoreKeptState();
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, 2L), false, ResultPolicy.EXACT));
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(102);
+    }
+
+    @Test
+    void resultsAreReplayedIfTheHaltNamesNoLoss() {
+        recreateInputAndProcess("first", "second");
+        machine.replaceDisk(keptDisk);
+        changelog.loseTail(keptEndOffset);
+        environment.cluster().getGroupOffsets().clear();
+        publishHalt();
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(102);
+    }
+
+    @Test
+    void stateThatLacksResultsOfTheFormerTopicIsRefused() {
+        appendPayment("former", 1);
+        runWorker();
+        recreateInputAndProcess("first");
+
+        assertRefusalAfterLoss();
+    }
+
+    @Test
+    void stateThatLacksResultsOfAnIntermediateTopicIsRefused() {
+        recreateInputAndProcess("first");
+        recreateInputAndProcess();
+
+        assertRefusalAfterLoss();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void resultsWhoseInputHasExpiredAreRefused(int startOffset) {
+        recreateInputAndProcess("first", "second");
+        environment.getPartition(input, 0).deleteBefore(startOffset);
+
+        assertRefusalAfterLoss();
+    }
+
+    @Test
+    void currentTopicThatHasLostItsEndIsRefused() {
+        recreateInputAndProcess("first", "second");
+        environment.getPartition(input, 0).loseTail(1);
+
+        assertRefusalAfterLoss();
+    }
+
+    @Test
+    void paymentThatIsSentAgainAtItsFormerOffsetGetsAResult() {
+        recreateInputAndProcess("first");
+        recreateTopic(input);
+        recreateTopic(environment.getTopics().getChangelog());
+        streamTimeMs += 1;
+        appendPayment("first", 1);
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertThat(runWorker()).singleElement().asString().contains("duplicate");
+    }
+
+    private void assertRefusalAfterLoss() {
+        restoreKeptState();
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContainingAll("Reseed from a newer disk", "--repeat-results");
+
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, REPEAT));
+        appendPayment("next", 100);
+        assertThat(runWorker()).last().asString().contains("\"next\"", "accepted");
+    }
+
+    private void recreateInputAndProcess(String... paymentIds) {
+        recreateTopic(input);
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::resumeTask);
+        List.of(paymentIds).forEach(id -> appendPayment(id, 1));
+        assertThat(runWorker()).hasSize(paymentIds.length);
+    }
+
+    private void restoreKeptState() {
+        machine.replaceDisk(keptDisk.copy(4));
+        changelog.loseTail(keptEndOffset);
+        assertThat(runWorker()).isEmpty();
+    }
+}
