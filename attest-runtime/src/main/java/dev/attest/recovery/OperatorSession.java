@@ -80,7 +80,7 @@ final class OperatorSession implements AutoCloseable {
                     barrier.getClaim().getClaimOffset(),
                     FormatVersion.forFeatureLevel(
                             log.getControl().getFeatureLevel().getNumber()));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             close();
             throw e;
         }
@@ -110,7 +110,7 @@ final class OperatorSession implements AutoCloseable {
         }
         try {
             log.waitForResult("the repair of a transaction in " + changelog, session.commitRepair(tear));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             session.end("the repair failed");
             throw e;
         }
@@ -219,7 +219,8 @@ final class OperatorSession implements AutoCloseable {
             long[] offsets = waitForWriter(session.commit(List.of(), unsentParts));
             // The next command must see it, although its marker follows the confirmation.
             log.findLastCommit(changelog.partition(), offsets[offsets.length - 1] + 1);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
+            // Otherwise close() would release the claim without a fence, while the transaction is open.
             session.end("the transaction failed");
             throw e;
         }
