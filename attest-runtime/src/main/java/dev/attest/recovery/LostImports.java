@@ -24,11 +24,9 @@ record LostImports(DamagedLog log, TopicPartition partition) {
                 : new LostImports(log, imports.partition());
     }
 
-    /** Returns whether {@code disk} is in a lost part of the topic that continues {@code logged}, and no commit is ahead of it there. */
+    /** Returns whether {@code disk}, a position in a lost part of the topic, continues {@code logged}, and no commit is ahead of it there. */
     boolean continuesPosition(InputPosition disk, InputPosition logged) {
-        if (!InputProbe.hasLostRecords(log, partition, disk)
-                || disk.leaderEpoch() < logged.leaderEpoch()
-                || disk.offset() < findCommittedLostOffset()) {
+        if (disk.leaderEpoch() < logged.leaderEpoch() || disk.offset() < findCommittedLostOffset()) {
             return false;
         }
         // Without an exact divergence, the topic has no record of the disk's epoch, and a fork would have a later

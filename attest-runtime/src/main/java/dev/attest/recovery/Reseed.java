@@ -265,14 +265,12 @@ public final class Reseed {
         if (lead <= 0 || log.isRemoved(input.topic()) || FormerPositions.isFormer(disk)) {
             return lead >= 0;
         }
-        InputPosition unread = InputProbe.findFirstUnread(log, input, disk);
-        if (unread != null && unread.offset() > logged.offset() && !InputProbe.hasLostRecords(log, input, disk)) {
-            return true;
-        }
         LostImports imports = LostImports.forTask(log, input.partition());
-        return imports != null && imports.partition().equals(input)
-                ? imports.continuesPosition(disk, logged)
-                : unread != null && unread.offset() > logged.offset();
+        if (imports != null && imports.partition().equals(input) && InputProbe.hasLostRecords(log, input, disk)) {
+            return imports.continuesPosition(disk, logged);
+        }
+        InputPosition unread = InputProbe.findFirstUnread(log, input, disk);
+        return unread != null && unread.offset() > logged.offset();
     }
 
     private static void applyCommit(DamagedLog log, OperatorSession session, TaskStore store, CommittedRecord commit) {
