@@ -6,8 +6,8 @@
 
 **Fix.** While a restore waits for its cut-over, imported IDs keep their times and advance nothing. A backup is refused after an import that has passed its stream time.
 
-**First attempt.** Not advancing time was not enough: an ID that the import had renewed was still present, kept its old time, and expired early. A restored pair now replaces one that has expired by its own timestamp.
+**First attempt.** Not advancing time was not enough: an ID that the import had renewed was still present, kept its old time, and expired early. A second tester then found that replayed IDs had lost the later time which the import gave them, a regression of that attempt. Since the original order is lost, each ID now gets the later time: a restored pair replaces an older one, and a payment's ID gets at least the time of the repeated imports.
 
-**Test.** `RestoreHistoryIT#repeatedImportExpiresNoIdBeforeTheReplay`.
+**Tests.** `RestoreHistoryIT#repeatedImportExpiresNoIdBeforeTheReplay`, `#repeatedImportShortensNoWindow`.
 
-**Cost.** Until payments reach the import's times, IDs stay in the window for longer than they did originally.
+**Cost.** IDs can stay in the window for longer than they did originally. Until payments reach the import's time, a new backup lacks that time. Each processor reads the import ledger once.

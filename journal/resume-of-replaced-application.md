@@ -4,8 +4,10 @@
 
 **Cause.** Only the text of a halt warned of the replacement, and a task that was already halted did not get that text.
 
-**Fix.** `resume` reads the successor that the cut-over has recorded on the control topic, and refuses while that application exists. A note in the halt was rejected, because a worker or `repin` can replace the halt.
+**First attempt.** `resume` read the successor that the cut-over records on the control topic. A second tester found that record absent after a lost control topic and before the takeover, and stale after a reset.
 
-**Test.** `RestoreHistoryIT#replacedApplicationResumesOnlyAfterItsSuccessorIsRemoved`.
+**Fix.** `resume` looks for another application that has started on the same input, and that is either the recorded successor or has the same output and a task without a halt.
 
-**Cost.** One more read of the control topic.
+**Tests.** `RestoreHistoryIT#replacedApplicationResumesOnlyAfterItsSuccessorIsRemoved`, `#applicationIsNotResumedDuringAnUnfinishedCutover`.
+
+**Cost.** It reads the control topic of each payments application. After a refused cut-over, the new application must be reset before the old one resumes.

@@ -20,7 +20,7 @@ public interface WindowedSet<K, M> {
 
     /**
      * Like {@link #add(Object, Object, long)}, but keeps a timestamp that is later than the stream time, as one from a
-     * backup can be. A pair that would have expired by that timestamp counts as absent.
+     * backup can be. A pair with an earlier timestamp counts as absent.
      */
     default boolean restorePair(K key, M member, long timestampMs) {
         return add(key, member, timestampMs);

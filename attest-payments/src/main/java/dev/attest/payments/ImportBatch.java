@@ -18,9 +18,10 @@ import java.util.Objects;
  * 3 as 0, for an ID of a backup
  * 4 merchant currency restored_total
  * 5 property_name property_value
+ * 6 as 0, for an ID that is imported while a restore waits for its cut-over
  * </pre>
  *
- * <p>Entries 3 to 5 need feature level 3.
+ * <p>Entries 3 to 6 need feature level 3.
  */
 public final class ImportBatch {
     /** Receives the entries of a batch. */
@@ -30,6 +31,10 @@ public final class ImportBatch {
         void visitTotal(byte[] merchant, byte[] currency, Total total);
 
         void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs);
+
+        default void visitDeferredId(byte[] merchant, byte[] paymentId, long timestampMs) {
+            visitRestoredId(merchant, paymentId, timestampMs);
+        }
 
         void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored);
 
@@ -45,6 +50,7 @@ public final class ImportBatch {
     private static final byte RESTORED_ID_ENTRY = 3;
     private static final byte RESTORED_TOTAL_ENTRY = 4;
     private static final byte PROPERTY_ENTRY = 5;
+    private static final byte DEFERRED_ID_ENTRY = 6;
     private static final int MAX_ENTRY_BYTES = 2 * Payments.MAX_ID_BYTES + 32;
 
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
@@ -60,6 +66,11 @@ public final class ImportBatch {
     /** Adds an ID of a backup, which keeps {@code timestampMs} and does not advance stream time. */
     public void addRestoredId(byte[] merchant, byte[] paymentId, long timestampMs) {
         writeId(RESTORED_ID_ENTRY, merchant, paymentId, timestampMs);
+    }
+
+    /** Like {@link #addRestoredId}, but IDs that the task accepts later get at least {@code timestampMs}. */
+    public void addDeferredId(byte[] merchant, byte[] paymentId, long timestampMs) {
+        writeId(DEFERRED_ID_ENTRY, merchant, paymentId, timestampMs);
     }
 
     /** Adds a total of a backup. */
@@ -150,6 +161,9 @@ public final class ImportBatch {
                 } else if (type == RESTORED_ID_ENTRY) {
                     timestampSeconds += Varints.readLong(input);
                     visitor.visitRestoredId(merchant, field, 1000 * timestampSeconds);
+                } else if (type == DEFERRED_ID_ENTRY) {
+                    timestampSeconds += Varints.readLong(input);
+                    visitor.visitDeferredId(merchant, field, 1000 * timestampSeconds);
                 } else if (type == RESTORED_TOTAL_ENTRY && field.length == Identifiers.CURRENCY_LENGTH) {
                     visitor.visitRestoredTotal(merchant, field, RestoredTotal.readFields(input));
                 } else {

@@ -25,6 +25,7 @@ public record ImportLedger(
     public static final String STORE_NAME = "imported-totals";
 
     private static final byte FORMAT_VERSION = 1;
+    private static final String DEFERRED_TIME_PROPERTY = "deferred-time";
 
     /** Returns the ledger's key, which is shorter than that of any total. */
     public static byte[] getStoreKey() {
@@ -49,6 +50,15 @@ public record ImportLedger(
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns the latest time of the {@linkplain ImportBatch#addDeferredId deferred IDs}, or 0. */
+    long getDeferredTimeMs() {
+        return Long.parseLong(properties.getOrDefault(DEFERRED_TIME_PROPERTY, "0"));
+    }
+
+    ImportLedger withDeferredTimeMs(long timeMs) {
+        return withProperty(DEFERRED_TIME_PROPERTY, Long.toString(Math.max(timeMs, getDeferredTimeMs())));
     }
 
     byte[] encodeValue() {

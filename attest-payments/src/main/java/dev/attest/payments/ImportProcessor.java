@@ -41,6 +41,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final Predicate<byte[]> hasTotal;
     private final List<Runnable> additions = new ArrayList<>();
     private long batchOffset;
+    private long deferredTimeMs;
 
     ImportProcessor(
             TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Partitioner partitioner, Handover handover) {
@@ -78,8 +79,12 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
             }
             updateLedger(ledger -> ledger.withMarkerOffset(batchOffset));
         }
+        deferredTimeMs = 0;
         ImportBatch.visitEntries(record.requireValue(), this);
         applyAdditions();
+        if (deferredTimeMs > 0) {
+            updateLedger(ledger -> ledger.withDeferredTimeMs(deferredTimeMs));
+        }
     }
 
     @Override
@@ -100,6 +105,12 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     @Override
     public void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs) {
         enqueueId(merchant, paymentId, () -> seenIds.restorePair(merchant, paymentId, timestampMs));
+    }
+
+    @Override
+    public void visitDeferredId(byte[] merchant, byte[] paymentId, long timestampMs) {
+        visitRestoredId(merchant, paymentId, timestampMs);
+        deferredTimeMs = Math.max(deferredTimeMs, timestampMs);
     }
 
     private void enqueueId(byte[] merchant, byte[] paymentId, Runnable addition) {

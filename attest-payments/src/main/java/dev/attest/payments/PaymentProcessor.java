@@ -29,6 +29,9 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     private final PartitionCheck partitionCheck;
     private final Predicate<byte[]> hasTotal;
 
+    /** Read at the first valid payment, which follows every deferred ID. */
+    private long deferredTimeMs = -1;
+
     PaymentProcessor(
             TaskContext task,
             WindowedSetSpec<byte[], byte[]> seenIdsSpec,
@@ -120,7 +123,7 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         if (isOverflow && !seenIds.contains(merchant, payment.id)) {
             return writer.writeRejected("total_minor would overflow 64 bits", offset);
         }
-        if (isOverflow || !seenIds.add(merchant, payment.id)) {
+        if (isOverflow || !addId(merchant, payment.id)) {
             return writer.writeDuplicate(payment, before, offset);
         }
         Total after = new Total(totalMinor, before.paymentCount() + 1);
@@ -129,5 +132,17 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
             partitionCheck.addKey(merchant);
         }
         return writer.writeAccepted(payment, after, offset);
+    }
+
+    /** An import that a restore has repeated can originally have preceded this payment, and given it a later time. */
+    private boolean addId(byte[] merchant, byte[] paymentId) {
+        if (deferredTimeMs < 0) {
+            deferredTimeMs = ImportLedger.decodeValue(
+                            task.getKeyValueStore(Payments.IMPORTED_TOTALS).get(ImportLedger.getStoreKey()))
+                    .getDeferredTimeMs();
+        }
+        return deferredTimeMs > 0 && task.getWriteTimeMs() < deferredTimeMs
+                ? !seenIds.contains(merchant, paymentId) && seenIds.restorePair(merchant, paymentId, deferredTimeMs)
+                : seenIds.add(merchant, paymentId);
     }
 }

@@ -4,20 +4,22 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.WindowedSetBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A windowed set with the additions of the current {@link RecordTransaction} on top. They all have live timestamps. */
+/** A windowed set with the additions of the current {@link RecordTransaction} on top. */
 final class PendingMembers extends RecordTransaction.Participant implements WindowedSetBuffer {
     private final WindowedSetBuffer store;
     private final RecordTransaction transaction;
+    private final long windowSeconds;
     // Most calls add one pair, which stays out of the map.
     private @Nullable Addition first;
-    private @Nullable Set<Addition> others;
+    private @Nullable Map<Addition, Addition> others;
 
-    PendingMembers(WindowedSetBuffer store, RecordTransaction transaction) {
+    PendingMembers(WindowedSetBuffer store, RecordTransaction transaction, long windowSeconds) {
+        this.windowSeconds = windowSeconds;
         this.store = store;
         this.transaction = transaction;
     }
@@ -37,7 +39,8 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
         checkSize(key, member);
         if (first != null) {
             Addition probe = new Addition(key, member, 0);
-            if (first.equals(probe) || (others != null && others.contains(probe))) {
+            Addition pending = first.equals(probe) ? first : others == null ? null : others.get(probe);
+            if (pending != null && streamTimeSeconds - pending.timestampSeconds <= windowSeconds) {
                 return true;
             }
         }
@@ -73,17 +76,22 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
             first = addition;
             return;
         }
-        if (others == null) {
-            others = new LinkedHashSet<>();
+        // A pair is added again only with a later timestamp.
+        if (first.equals(addition)) {
+            first = addition;
+            return;
         }
-        others.add(addition);
+        if (others == null) {
+            others = new LinkedHashMap<>();
+        }
+        others.put(addition, addition);
     }
 
     @Override
     public void applyWrites() {
         applyAddition(Objects.requireNonNull(first));
         if (others != null) {
-            others.forEach(this::applyAddition);
+            others.values().forEach(this::applyAddition);
         }
         discardWrites();
     }

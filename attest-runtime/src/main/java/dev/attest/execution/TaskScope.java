@@ -146,7 +146,9 @@ final class TaskScope implements TaskContext {
         StoreDefinition definition = stores.getDefinition(spec.name(), StoreDefinition.Kind.WINDOWED_SET);
         return new TypedWindowedSet<>(
                 membersByName.computeIfAbsent(
-                        spec.name(), name -> new PendingMembers(context.state().getWindowedSet(name), transaction)),
+                        spec.name(),
+                        name -> new PendingMembers(
+                                context.state().getWindowedSet(name), transaction, definition.windowSeconds())),
                 stores.bind(spec, spec.keySerde()),
                 stores.bind(spec, spec.memberSerde()),
                 definition.windowSeconds(),

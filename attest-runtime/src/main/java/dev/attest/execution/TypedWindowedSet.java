@@ -42,12 +42,7 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
 
     @Override
     public boolean restorePair(K key, M member, long timestampMs) {
-        return addPair(
-                key,
-                member,
-                timestampMs,
-                Math.max(timestampMs, 0),
-                Math.max(timestampMs, time.getReplayBounds().endTimeMs()));
+        return addPair(key, member, timestampMs, Math.max(timestampMs, 0), Long.MAX_VALUE);
     }
 
     /** A present pair counts as absent if it expires both by {@code replayEndTimeMs} and before the new one. */

@@ -1,6 +1,5 @@
 package dev.attest.cli.importer;
 
-import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.ControlRecord;
@@ -13,7 +12,6 @@ import dev.attest.log.kafka.KafkaLog;
 import dev.attest.runtime.BlockingScheduling;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +19,6 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.errors.AuthorizationException;
 
 /**
  * Ends the commits of the attest application that is replaced or reset. Its workers join no consumer group, so a {@link
@@ -69,29 +66,6 @@ public final class ApplicationFence {
                     "Cannot halt and fence application " + applicationId + ", which needs the ACLs of its workers: "
                             + e.getCause(),
                     e);
-        }
-    }
-
-    /** Returns why the application must stay halted, if the one that has replaced it still exists. */
-    public static Optional<String> describeReplacement(ConnectionOptions connection, String applicationId) {
-        try (RangeReader reader = new RangeReader(connection)) {
-            return ImportHistory.readHistory(reader, applicationId)
-                    .findSuccessor()
-                    .filter(id -> hasControlTopic(reader, id))
-                    .map(id -> "application " + id + " has replaced " + applicationId
-                            + " by a cut-over, so both would write each result. To go back, restore a backup of " + id
-                            + "; if it has written no result, remove it with 'attest reset'");
-        }
-    }
-
-    /** That of another Kafka user counts as existing. */
-    private static boolean hasControlTopic(RangeReader reader, String applicationId) {
-        try {
-            return !reader.fetchRanges(
-                            Topics.createInternal(applicationId).getControl().topic())
-                    .isEmpty();
-        } catch (AuthorizationException e) {
-            return true;
         }
     }
 

@@ -65,6 +65,22 @@ record ApplicationMetadata(ControlView control) {
                 .toList();
     }
 
+    /** Returns the changelog's pinned partition count, or 0 without an identity record. */
+    int getTaskCount(String applicationId) {
+        String changelog = Topics.createInternal(applicationId).getChangelog();
+        return control.getIdentities().stream()
+                .flatMap(identity -> Stream.ofNullable(identity.topics().get(changelog)))
+                .mapToInt(ControlRecord.PinnedTopic::partitionCount)
+                .min()
+                .orElse(0);
+    }
+
+    Stream<String> streamInputTopics() {
+        return Stream.ofNullable(control.getAgreement())
+                .map(Agreement::getDefinition)
+                .flatMap(definition -> definition.topics().keySet().stream().filter(definition::isInput));
+    }
+
     /** Returns nothing for workers of 0.1.0, which agree on no definition. */
     Optional<String> findOutputTopic() {
         return Optional.ofNullable(control.getAgreement())

@@ -1,7 +1,6 @@
 package dev.attest.cli.importer;
 
 import dev.attest.config.ConfigurationException;
-import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
@@ -21,7 +20,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -61,11 +59,7 @@ final class ExportSource {
                         + identity.clusterId() + REMEDY);
             }
         }
-        taskCount = control.getIdentities().stream()
-                .flatMap(identity -> Stream.ofNullable(identity.topics().get(topics.getChangelog())))
-                .mapToInt(ControlRecord.PinnedTopic::partitionCount)
-                .min()
-                .orElseThrow();
+        taskCount = metadata.getTaskCount(applicationId);
         currentTopics = changelog
                 .getLog()
                 .describeTopics(List.copyOf(pinnedIds.keySet()))

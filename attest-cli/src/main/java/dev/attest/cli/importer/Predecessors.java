@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +62,8 @@ final class Predecessors {
         exportedId = restore.findExportedApplication(inputId).orElse(null);
         Optional.ofNullable(exportedId).ifPresent(importerIds::add);
         restore.findSourceApplication(inputId, own.describeOutput()).ifPresent(writerIds::add);
-        String suffix = Payments.IMPORTS.resolveName("");
-        topicNames.stream()
-                .filter(name -> name.endsWith(suffix))
-                .map(name -> name.substring(0, name.length() - suffix.length()))
+        streamApplicationIds(topicNames)
                 .filter(id -> !id.equals(tasks.applicationId()) && !id.equals(groupId) && !isExported(id))
-                .sorted()
                 .forEach(id -> inspectApplication(id, own, outputTopic));
         addDeletedSuccessor();
         isForeignGroup = groupId != null && !isExported(groupId) && !isApplication(groupId, topicNames);
@@ -79,6 +76,15 @@ final class Predecessors {
         }
         // After a reset, the exported application has this one's ID.
         writerIds.remove(tasks.applicationId());
+    }
+
+    /** Returns the IDs for which an import topic exists, in order. */
+    static Stream<String> streamApplicationIds(Set<String> topicNames) {
+        String suffix = Payments.IMPORTS.resolveName("");
+        return topicNames.stream()
+                .filter(name -> name.endsWith(suffix))
+                .map(name -> name.substring(0, name.length() - suffix.length()))
+                .sorted();
     }
 
     /** Returns whether {@code groupId} is the ID of a payments application. */

@@ -76,8 +76,10 @@ final class RowDecoder {
             byte[] paymentId = decodeId(row, Field.PAYMENT_ID);
             long timestampMs = decodeTimestampMs(row);
             ImportBatch batch = router.selectBatch(merchant, partition);
-            if (isBackupRow(row) || router.isRestorePending()) {
+            if (isBackupRow(row)) {
                 batch.addRestoredId(merchant, paymentId, timestampMs);
+            } else if (router.isRestorePending()) {
+                batch.addDeferredId(merchant, paymentId, timestampMs);
             } else {
                 batch.addId(merchant, paymentId, timestampMs);
             }

@@ -2,7 +2,7 @@ package dev.attest.cli.recover;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
-import dev.attest.cli.importer.ApplicationFence;
+import dev.attest.cli.importer.Successors;
 import dev.attest.program.RecordId;
 import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.DamagedLog;
@@ -159,7 +159,7 @@ public final class RecoverCommand implements Callable<Integer> {
     }
 
     private Optional<String> describeReplacement(DamagedLog log) {
-        return ApplicationFence.describeReplacement(connection, log.getTopics().applicationId());
+        return Successors.describeReplacement(connection, log.getTopics().applicationId());
     }
 
     private Path getApplicationDirectory(DamagedLog log) {

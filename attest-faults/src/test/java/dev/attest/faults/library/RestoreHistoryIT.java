@@ -24,7 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A restore continues the history that its backup reflects, or is refused. */
 class RestoreHistoryIT {
-    private static final long LATER_MS = START_MS + Duration.ofDays(8).toMillis();
+    private static final long DAY_MS = Duration.ofDays(1).toMillis();
+    private static final long LATER_MS = START_MS + 8 * DAY_MS;
 
     @TempDir
     static Path directory;
@@ -131,6 +132,59 @@ class RestoreHistoryIT {
             reversed.importFiles(ids).requireExitCode(0);
             assertThat(reversed.importFiles(backup.listFiles("")).requireExitCode(2))
                     .contains("Import the backup first");
+        }
+    }
+
+    @Test
+    void repeatedImportShortensNoWindow() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "stamped", "stamped", 1);
+                var target = new MigratingApplication(cluster, directory, "restamped", "stamped", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover");
+            source.sendPayment(0, "m", "renewed", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            ExportedState backup = source.exportState();
+            source.sendRecords(List.of(source.createPayment(0, "m", "later", 1, LATER_MS)));
+            assertThat(source.readResults(2)).hasSize(2);
+            List<Path> ids = List.of(Files.writeString(
+                    directory.resolve("stamps.csv"),
+                    "merchant_id,payment_id,timestamp_ms\nm,renewed," + (START_MS + DAY_MS) + "\nm,renewed,"
+                            + (LATER_MS - 2 * DAY_MS) + "\nm,other," + (LATER_MS + 2 * DAY_MS)));
+            source.importFiles(ids).requireExitCode(0);
+            source.sendRecords(List.of(
+                    source.createPayment(0, "m", "backlog", 10, LATER_MS),
+                    source.createPayment(0, "m", "renewed", 100, LATER_MS + 3 * DAY_MS),
+                    source.createPayment(0, "m", "backlog", 10, LATER_MS + 8 * DAY_MS)));
+            List<String> expected = source.readResults(5).subList(1, 5);
+            source.stopWorker();
+
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            target.importFiles(ids).requireExitCode(0);
+            target.cutOver(backup).requireExitCode(0);
+
+            assertThat(expected.subList(2, 4)).allMatch(result -> result.contains("duplicate"));
+            assertThat(target.readResults(4)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void applicationIsNotResumedDuringAnUnfinishedCutover() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "fenced", "fenced", 1);
+                var target = new MigratingApplication(cluster, directory, "unfinished", "fenced", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover", "--output=fenced-output");
+            source.sendPayment(0, "m", "a", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            source.stopWorker();
+            ExportedState backup = source.exportState();
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            deleteRecords("fenced-output");
+            resetGroup("fenced", 0);
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("Halted and fenced");
+
+            assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
+                    .contains("unfinished has replaced");
+            target.runRecover("resume");
         }
     }
 

@@ -1,0 +1,109 @@
+package dev.attest.cli.importer;
+
+import dev.attest.changelog.LogDamageException;
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.state.ControlSnapshot;
+import dev.attest.execution.HandoverState;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.payments.Payments;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StoreException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.AuthorizationException;
+
+/** Finds a payments application that has begun to replace a halted one, and so would write the same results. */
+public final class Successors {
+    private final ConnectionOptions connection;
+    private final RangeReader reader;
+    private final Log log;
+    private final Set<String> topicNames;
+
+    private Successors(ConnectionOptions connection, RangeReader reader, Log log, Set<String> topicNames) {
+        this.connection = connection;
+        this.reader = reader;
+        this.log = log;
+        this.topicNames = topicNames;
+    }
+
+    /** Returns why {@code applicationId} must stay halted, if it must. */
+    public static Optional<String> describeReplacement(ConnectionOptions connection, String applicationId) {
+        try (Admin admin = connection.connectAdmin();
+                RangeReader reader = new RangeReader(connection);
+                Log log = KafkaLog.connect(connection.createConfig(), applicationId)) {
+            Set<String> topicNames = ClusterAdmin.getResult(admin.listTopics().names());
+            return new Successors(connection, reader, log, topicNames)
+                    .findSuccessor(applicationId)
+                    .map(id -> "application " + id + " has replaced " + applicationId
+                            + " or begun its cut-over, so both would write each result. To go back, restore a backup of "
+                            + id + "; if it has written no result, remove it with 'attest reset'");
+        }
+    }
+
+    private Optional<String> findSuccessor(String applicationId) {
+        if (!isApplication(applicationId)) {
+            return Optional.empty();
+        }
+        ApplicationMetadata own = readMetadata(applicationId);
+        String recordedId =
+                ImportHistory.readHistory(reader, applicationId).findSuccessor().orElse("");
+        return Predecessors.streamApplicationIds(topicNames)
+                .filter(id -> !id.equals(applicationId) && isApplication(id))
+                .filter(id -> isSuccessor(id, own, id.equals(recordedId)))
+                .findFirst();
+    }
+
+    /** The record of a successor can be lost, or name an ID that is used again, so the topics decide. */
+    private boolean isSuccessor(String id, ApplicationMetadata own, boolean isRecorded) {
+        try {
+            // The consumer reports a missing ACL at once.
+            var unused =
+                    reader.fetchRanges(Topics.createInternal(id).getControl().topic());
+            ApplicationMetadata other = readMetadata(id);
+            boolean sharesOutput = other.findOutputTopic()
+                    .filter(topic -> other.sharesTopic(own, topic))
+                    .isPresent();
+            return (isRecorded || sharesOutput)
+                    && other.streamInputTopics()
+                            .anyMatch(
+                                    topic -> other.sharesTopic(own, topic) && hasStarted(id, other, topic, isRecorded));
+        } catch (AuthorizationException e) {
+            // It belongs to another Kafka user.
+            return isRecorded;
+        }
+    }
+
+    /** A halted task counts only in a recorded successor, because the application's predecessors are halted too. */
+    private boolean hasStarted(String id, ApplicationMetadata metadata, String input, boolean isRecorded) {
+        if (!topicNames.contains(Topics.createInternal(id).getChangelog())) {
+            return isRecorded;
+        }
+        try (var changelog =
+                new ChangelogSource(KafkaLog.connect(connection.createConfig(), id), id, BlockingScheduling::new)) {
+            return IntStream.range(0, metadata.getTaskCount(id))
+                    .filter(task ->
+                            isRecorded || metadata.control().getTask(task).halt() == null)
+                    .mapToObj(task -> TaskReports.readLastProgress(changelog, task))
+                    .anyMatch(progress -> !progress.equals(InputProgress.INITIAL)
+                            && !HandoverState.fromProgress(progress, input).equals(HandoverState.HELD));
+        } catch (LogDamageException | StoreException e) {
+            return isRecorded;
+        }
+    }
+
+    private boolean isApplication(String id) {
+        return topicNames.contains(Payments.IMPORTS.resolveName(id))
+                && topicNames.contains(Topics.createInternal(id).getControl().topic());
+    }
+
+    private ApplicationMetadata readMetadata(String id) {
+        return new ApplicationMetadata(new ControlSnapshot(log, Topics.createInternal(id)).getView());
+    }
+}
