@@ -59,6 +59,7 @@ public final class SimulatedCluster {
     private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
     private final Map<TopicPartition, PublishedOffset> groupOffsets = new HashMap<>();
     private boolean isStateFlagSet;
+    private @Nullable Route stateFlagRoute;
     private long nextProducerId;
     private final SimulatedTransactionLog transactionLog = new SimulatedTransactionLog();
     private Listener listener = (sessionId, records) -> {};
@@ -182,6 +183,16 @@ public final class SimulatedCluster {
     /** A false {@code isSet} stands for a reset, or for the expiration of the flag's transactional ID. */
     public void setStateFlag(boolean isSet) {
         isStateFlagSet = isSet;
+    }
+
+    /** Gives the requests for the state flag the latency and the faults of {@code route}. */
+    public void routeStateFlagRequests(Route route) {
+        stateFlagRoute = route;
+    }
+
+    @Nullable
+    Route getStateFlagRoute() {
+        return stateFlagRoute;
     }
 
     long allocateProducerId() {

@@ -230,22 +230,35 @@ public final class SimulatedLog implements Log {
         });
     }
 
-    /** The requests for the state flag have neither latency nor faults. */
     @Override
     public CompletableFuture<Boolean> fetchStateFlag() {
-        return CompletableFuture.completedFuture(cluster.isStateFlagSet());
+        return callStateFlag(cluster::isStateFlagSet);
     }
 
     @Override
     public CompletableFuture<Void> setStateFlag() {
-        cluster.setStateFlag(true);
-        return CompletableFuture.completedFuture(null);
+        return writeStateFlag(true);
     }
 
     @Override
     public CompletableFuture<Void> clearStateFlag() {
-        cluster.setStateFlag(false);
-        return CompletableFuture.completedFuture(null);
+        return writeStateFlag(false);
+    }
+
+    private CompletableFuture<Void> writeStateFlag(boolean isSet) {
+        return callStateFlag(() -> {
+                    cluster.setStateFlag(isSet);
+                    return true;
+                })
+                .thenAccept(reply -> {});
+    }
+
+    /** The request has neither latency nor faults before {@link SimulatedCluster#routeStateFlagRequests}. */
+    private CompletableFuture<Boolean> callStateFlag(SimulatedConnection.Handler<Boolean> handler) {
+        Route route = cluster.getStateFlagRoute();
+        return route == null
+                ? CompletableFuture.completedFuture(Boolean.TRUE.equals(handler.handle()))
+                : connection.call(route, DELIVERY_TIMEOUT_MS, handler);
     }
 
     @Override
