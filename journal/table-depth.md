@@ -4,7 +4,7 @@
 
 **Cause.** A table waited with the stages until a call of depth 0 had looked up its store, which is too late for that call. The stores of a declared table were unknown, so any store counted.
 
-**Fix.** A `materialize` input always runs at depth 0, because [each call reads it as of its own time](store-shared-by-depths.md). A declared table waits unless its stores and those of depth 0 intersect. A call whose lookups change that answer is discarded and repeated in the new order, so nothing has to be committed.
+**Fix.** A `materialize` input always runs at depth 0, because [each call reads it as of its own time](store-shared-by-depths.md). A declared table waits unless its stores and those of depth 0 intersect. A call whose lookups change that answer is discarded and repeated in the new order. The answer is committed only for [a table that feeds a stage](table-that-feeds-a-stage.md).
 
 **Rejected.** A rule from the definition alone, which does not name a declared table's stores. At depth 1, a source's whole backlog would join no rows. At depth 0 with versions, a table that reads the stage's store would miss its records for good.
 

@@ -10,7 +10,9 @@ import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
+import dev.attest.api.Processor;
 import dev.attest.api.Processors;
+import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
@@ -45,6 +47,8 @@ class MissingEvidenceTest {
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
     private static final Topic<String, String> ADDED = Topic.of("added", Serdes.String(), Serdes.String());
     private static final Topic<String, String> OUTPUT = Topic.of("output", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> TIMED = Topic.of("timed", Serdes.String(), Serdes.String());
+    private static final TimerSpec<String> TIMERS = TimerSpec.of("timers", Serdes.String());
     private static final Topics TOPICS = new Topics(
             TestDriver.APPLICATION_ID, List.of(), List.of(INPUT.name(), ADDED.name(), OUTPUT.name()), List.of());
     private static final int TASK_COUNT = 2;
@@ -186,36 +190,59 @@ class MissingEvidenceTest {
 
     @Test
     void timerOfLevel2WaitsForTheStageOfAnUntimedSource() {
-        assertTimerOfLevel2Waits(InputMode.UNTIMED);
+        assertTimerOfLevel2Waits(createBuilder(), InputMode.UNTIMED, ADDED);
+    }
+
+    @Test
+    void timerOfLevel2WaitsForTheStageBesideAnIdleTimedSource() {
+        cluster.createTopic(TIMED.name(), TASK_COUNT, 1 << 20);
+        assertTimerOfLevel2Waits(
+                createBuilder().addInput(TIMED, InputMode.UNMERGED, task -> record -> {}), InputMode.UNTIMED, ADDED);
+    }
+
+    @Test
+    void timerOfLevel2PrecedesTheTimedSourceThatScheduledIt() {
+        cluster.createTopic(TIMED.name(), TASK_COUNT, 1 << 20);
+        holdLevel();
+        restartWorker(addTimerOfFirstRecord(createBuilder())
+                .addInput(TIMED, InputMode.UNMERGED, MissingEvidenceTest::scheduleTimerOfFirstRecord)
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(ADDED))
+                .addRepartition(ADDED, task -> record -> {}));
+        appendRecord(TIMED, 0, "first", 0);
+        releaseLevel();
+        appendRecord(TIMED, 0, "early", 0);
+        appendRecord(TIMED, 0, "late", 10 * MINUTE_MS);
+        scheduler.runFor(15_000);
+
+        assertThat(readResults()).containsExactly("first", "early", "timer", "late");
     }
 
     @Test
     @KnownBug("order of the timer")
     void timerOfLevel2WaitsForTheStageOfATimedSource() {
-        assertTimerOfLevel2Waits(InputMode.MERGED);
+        assertTimerOfLevel2Waits(createBuilder(), InputMode.MERGED, ADDED);
     }
 
-    private void assertTimerOfLevel2Waits(InputMode sourceMode) {
+    @Test
+    @KnownBug("order of the timer")
+    void timerOfLevel2WaitsForASecondStage() {
+        Topic<String, String> firstStage = Topic.of("first-stage", Serdes.String(), Serdes.String());
+        cluster.createTopic(firstStage.name(), TASK_COUNT, 1 << 20);
+        assertTimerOfLevel2Waits(
+                createBuilder().addRepartition(firstStage, Processors.forward(ADDED)), InputMode.UNTIMED, firstStage);
+    }
+
+    private void assertTimerOfLevel2Waits(
+            ApplicationBuilder builder, InputMode sourceMode, Topic<String, String> firstStage) {
         holdLevel();
-        var timers = TimerSpec.of("timers", Serdes.String());
-        restartWorker(createBuilder()
+        restartWorker(addTimerOfFirstRecord(builder)
                 .addInput(
                         INPUT,
                         sourceMode,
-                        task -> record -> task.getOutput(ADDED).emit("key", record.getValue()))
-                .addRepartition(ADDED, task -> record -> {
-                    if (record.requireValue().equals("first")) {
-                        task.getTimers(timers).schedule("key", record.getTimestampMs() + 5 * MINUTE_MS);
-                    }
-                    task.getOutput(OUTPUT).emit("key", record.getValue());
-                })
-                .addTimers(
-                        timers, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer")));
+                        task -> record -> task.getOutput(firstStage).emit("key", record.getValue()))
+                .addRepartition(ADDED, MissingEvidenceTest::scheduleTimerOfFirstRecord));
         appendRecord(INPUT, 0, "first", 0);
-        scheduler.runFor(15_000);
-        var unused = new ControlWriter(cluster.connect(), TOPICS.getControl())
-                .appendTombstone(new ControlRecord.LevelHold());
-        scheduler.runFor(15_000);
+        releaseLevel();
         for (int partition = 0; partition < TASK_COUNT; partition++) {
             appendRecord(INPUT, partition, "early", 0);
             appendRecord(INPUT, partition, "late", 10 * MINUTE_MS);
@@ -226,6 +253,28 @@ class MissingEvidenceTest {
                 .hasSize(6)
                 .as("order of the timer")
                 .containsExactly("first", "early", "early", "timer", "late", "late");
+    }
+
+    private static ApplicationBuilder addTimerOfFirstRecord(ApplicationBuilder builder) {
+        return builder.addTimers(
+                TIMERS, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"));
+    }
+
+    private static Processor<String, String> scheduleTimerOfFirstRecord(TaskContext task) {
+        return record -> {
+            if (record.requireValue().equals("first")) {
+                task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 5 * MINUTE_MS);
+            }
+            task.getOutput(OUTPUT).emit("key", record.getValue());
+        };
+    }
+
+    /** Processes the pending input first. */
+    private void releaseLevel() {
+        scheduler.runFor(15_000);
+        var unused = new ControlWriter(cluster.connect(), TOPICS.getControl())
+                .appendTombstone(new ControlRecord.LevelHold());
+        scheduler.runFor(15_000);
     }
 
     private void holdLevel() {

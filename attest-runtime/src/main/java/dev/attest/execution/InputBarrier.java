@@ -10,6 +10,7 @@ import dev.attest.runtime.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -42,6 +43,7 @@ final class InputBarrier {
     private final List<Round> rounds;
     private final Supplier<Map<TopicPartition, Long>> limits;
     private final HeldSources heldSources;
+    private final @Nullable TableDepth tableDepth;
     private final List<InputQueue> queues;
     private final ExecutionContext context;
     private int roundIndex;
@@ -59,10 +61,12 @@ final class InputBarrier {
             List<InputQueue> queues,
             Supplier<Map<TopicPartition, Long>> limits,
             HeldSources heldSources,
+            @Nullable TableDepth tableDepth,
             ExecutionContext context) {
         this.rounds = rounds;
         this.limits = limits;
         this.heldSources = heldSources;
+        this.tableDepth = tableDepth;
         this.queues = queues;
         this.context = context;
         nextWarningMs = context.clock().getMonotonicMs() + WARNING_INTERVAL_MS;
@@ -78,7 +82,7 @@ final class InputBarrier {
         List<Round> rounds = IntStream.range(0, stages.size())
                 .mapToObj(depth -> new Round(depth > 0 || sources.isEmpty() ? stages : sources, depth, NO_HANDLERS))
                 .toList();
-        return new InputBarrier(rounds, queues, Map::of, new HeldSources(List.of(), context.progress()), context);
+        return new InputBarrier(rounds, queues, Map::of, new HeldSources(List.of(), context.progress()), null, context);
     }
 
     boolean isInFirstRound() {
@@ -134,8 +138,12 @@ final class InputBarrier {
         Map<TopicPartition, PublishedOffset> committed = committedOffsets.getResult();
         committedOffsets = null;
         heldSources.recordPublishedPartitions(committed.keySet());
+        Predicate<TopicPartition> isAtHigherDepth = tableDepth == null || round.depth() > 0
+                ? partition -> false
+                : tableDepth.readPublishedDepths(committed);
         for (Map.Entry<TopicPartition, Long> end : endOffsets.getResult().entrySet()) {
-            String condition = findUnmetCondition(round, end.getKey(), end.getValue(), committed.get(end.getKey()));
+            long endOffset = isAtHigherDepth.test(end.getKey()) ? 0 : end.getValue();
+            String condition = findUnmetCondition(round, end.getKey(), endOffset, committed.get(end.getKey()));
             if (condition != null) {
                 waitDescription = "event time waits until the application's consumer group shows that " + condition;
                 nextPollMs = Clock.computeNextTickMs(nowMs, POLL_INTERVAL_MS);

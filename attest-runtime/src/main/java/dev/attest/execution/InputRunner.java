@@ -182,6 +182,19 @@ final class InputRunner<K, V> {
         return !isPriorityDeclined;
     }
 
+    /** Calls the factory only for its store lookups. It can need state that exists only at the first record. */
+    void probeFactory() {
+        try {
+            var unused = getProcessor();
+        } catch (ProcessingException e) {
+            if (e.getCause() instanceof InterruptedStoreException) {
+                throw e;
+            }
+            LOGGER.debug("The factory of topic {} failed before its first record", topic, e);
+        }
+        processor = null;
+    }
+
     private Processor<K, V> getProcessor() {
         if (processor == null) {
             processor = scope.callFactory(binding.factory(), "processor of topic " + topic);

@@ -121,6 +121,19 @@ final class Scheduler {
         return timeMs;
     }
 
+    /** Returns whether such a timer or window is due at {@code timeMs}. See {@link StreamClocks#setUnwrittenDepth}. */
+    boolean hasUnwrittenHandlerAboveDepth0(long timeMs) {
+        for (HandlerQueue queue : handlerQueues) {
+            byte[] key = queue.clock().isUnwritten() && queue.clock().getHandlerDepth() > 0
+                    ? queue.entries().peekKey()
+                    : null;
+            if (key != null && TimePrefix.getTimeMs(key) <= timeMs) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void runAction(Schedule schedule, byte[] queueKey) {
         long dueMs = TimePrefix.getTimeMs(queueKey);
         schedule.beginCall().run();

@@ -15,8 +15,11 @@ final class SharedStores {
 
     /** Returns whether the tables run at depth 0. They also do so for the call that first looks up their stores. */
     boolean areTablesAtDepth0() {
-        return !sourceStoreNames.isEmpty()
-                && (tableStoreNames.isEmpty() || !Collections.disjoint(sourceStoreNames, tableStoreNames));
+        return !sourceStoreNames.isEmpty() && (tableStoreNames.isEmpty() || hasSharedStore());
+    }
+
+    boolean hasSharedStore() {
+        return !Collections.disjoint(sourceStoreNames, tableStoreNames);
     }
 
     /** Returns whether the lookup changes {@link #areTablesAtDepth0}. */

@@ -13,9 +13,8 @@ final class SourceCalls {
     private static final long NO_TIME = Long.MIN_VALUE;
 
     private final PendingAnswerException repetition = new PendingAnswerException("earlier work", () -> true);
-    private final SharedStores sharedStores = new SharedStores();
     private final TaskScope scope;
-    private final List<InputRunner<?, ?>> declaredTables;
+    private final TableDepth tableDepth;
     private final List<String> timedStages;
 
     /** Not null during {@link #processRecord}. */
@@ -23,20 +22,13 @@ final class SourceCalls {
 
     private long requiredTimeMs = NO_TIME;
 
-    /** {@code waitingSources} are the sources of depth 1. They can move to depth 0 only if all are tables. */
-    SourceCalls(List<InputRunner<?, ?>> waitingSources, List<InputRunner<?, ?>> stages, TaskScope scope) {
+    SourceCalls(TableDepth tableDepth, List<InputRunner<?, ?>> stages, TaskScope scope) {
         this.scope = scope;
-        declaredTables =
-                waitingSources.stream().allMatch(source -> source.getBinding().isTable()) ? waitingSources : List.of();
+        this.tableDepth = tableDepth;
         timedStages = stages.stream()
                 .filter(stage -> stage.getMode() != InputMode.UNTIMED)
                 .map(InputRunner::getTopic)
                 .toList();
-    }
-
-    /** See {@link SharedStores#areTablesAtDepth0}. */
-    boolean areTablesAtDepth0() {
-        return sharedStores.areTablesAtDepth0();
     }
 
     /** Returns the units of work of {@code action}, or 1 if the first record of {@code source} must be repeated. */
@@ -71,13 +63,8 @@ final class SourceCalls {
 
     /** {@code input} is null outside a record's call. A discarded call runs to its end, which shows its other lookups. */
     void recordLookup(String storeName, @Nullable InputChecks input) {
-        if (declaredTables.isEmpty()) {
-            return;
-        }
-        boolean isTableCall =
-                declaredTables.stream().anyMatch(table -> table.getChecks().equals(input));
-        if ((isTableCall || scope.getTime().getClocks().getDepth() == 0)
-                && sharedStores.recordLookup(storeName, isTableCall)
+        if (tableDepth.recordLookup(
+                        storeName, input, scope.getTime().getClocks().getDepth())
                 && scheduler != null
                 && input != null) {
             var unused = scope.getTransaction().interruptCall(repetition);
@@ -88,7 +75,8 @@ final class SourceCalls {
      * Ends an untimed record's call if its stage record will make a handler of depth 0 due. A stage keeps the order of
      * emission, so that handler's records would otherwise be late ({@code journal/depth-0-handlers.md}).
      */
-    void checkStageRecord(String topic, long timestampMs) {
+    void checkStageRecord(String topic, long timestampMs, @Nullable InputChecks input) {
+        tableDepth.recordStageRecord(input);
         long timeMs = Math.min(timestampMs, scope.getTime().getUntimedTimestampMs());
         if (scheduler != null
                 && timeMs > 0

@@ -45,6 +45,7 @@ final class StageOrder {
     private final MergeGroup waitingSources;
 
     private final boolean hasIndependentSource;
+    private final TableDepth tableDepth;
     private final SourceCalls sourceCalls;
     private final SourceLimits limits;
     private final SourceOrder sourceOrder;
@@ -57,6 +58,9 @@ final class StageOrder {
 
     /** The indexes of the stages whose buffers must be emptied before any other step. */
     private final Deque<Integer> abandonedStages = new ArrayDeque<>();
+
+    /** The sources of depth 0 whose factories must show their store lookups before any call. */
+    private final Deque<InputRunner<?, ?>> unprobedSources = new ArrayDeque<>();
 
     private boolean mayHaveMovedStages = true;
     private long idleTimeMs;
@@ -80,15 +84,19 @@ final class StageOrder {
         hasIndependentSource =
                 (hasSource(InputMode.UNTIMED) || hasSource(InputMode.UNMERGED)) && !hasSource(InputMode.HELD);
         waitingSources = new MergeGroup(streamSources(1).toList(), inputs);
-        sourceCalls = new SourceCalls(waitingSources.listInputs(), stages, scope);
+        var layout =
+                new StageDepths.Layout(listTopics(stages.stream()), listTopics(streamSources(1)), countStageDepths());
+        tableDepth = new TableDepth(waitingSources.listInputs(), layout.computeId(), context.progress());
+        if (!tableDepth.listTables().isEmpty()) {
+            streamSources(0)
+                    .filter(source -> source.getBinding().findMaterializedStore() == null)
+                    .forEach(unprobedSources::add);
+        }
+        sourceCalls = new SourceCalls(tableDepth, stages, scope);
         scope.setSourceCalls(sourceCalls);
         scope.getTime().addDepths(countStageDepths(), context.progress());
-        clocks.setUnwrittenDepth(hasTimedSourceAtDepth0() ? 0 : 1);
-        depths = new StageDepths(
-                new StageDepths.Layout(listTopics(stages.stream()), listTopics(streamSources(1)), countStageDepths()),
-                listTopics(inputs.stream()),
-                clocks,
-                context.progress());
+        clocks.setUnwrittenDepth(hasTimedSourceAtDepth0() && !hasSource(InputMode.UNTIMED) ? 0 : 1);
+        depths = new StageDepths(layout, listTopics(inputs.stream()), clocks, context.progress());
         scope.setStageDepths(depths);
         sharedTime = new SharedTime(countFeedingDepths(), listTopics(inputs.stream()), this::findLocalTimeMs, context);
 
@@ -110,7 +118,9 @@ final class StageOrder {
                 abandonedStages.add(stages.indexOf(stage));
             }
         }
-        steps.put(new MergeGroup(List.of(), List.of()), (dueWork, action) -> sharedTime.runStep(dueWork));
+        steps.put(
+                new MergeGroup(List.of(), List.of()),
+                (dueWork, action) -> sharedTime.runStep(dueWork) + tableDepth.runStep());
         for (int depth = 0; depth <= clocks.getMaxDepth(); depth++) {
             addLevel(depth);
         }
@@ -202,17 +212,22 @@ final class StageOrder {
             boolean runsHandlers = hasHandlers() && (lower > 0 || hasTimedSourceAtDepth0());
             long handlerTimeMs = lower < sharedTime.getDepthCount() ? timeMs : InputBarrier.NO_HANDLERS;
             rounds.add(new InputBarrier.Round(
-                    listTopics(Stream.concat(streamSources(lower), lower == 0 ? Stream.empty() : stages.stream())),
+                    listTopics(Stream.concat(
+                            streamSources(lower), (lower == 0 ? tableDepth.listTables() : stages).stream())),
                     lower,
                     handlerTimeMs));
             if (runsHandlers) {
                 rounds.add(new InputBarrier.Round(listTopics(stages.stream()), lower, handlerTimeMs));
             }
         }
-        List<InputQueue> queues = (depth == 0 ? streamSources(0) : stages.stream())
+        List<InputQueue> queues = (depth == 0
+                        ? Stream.concat(
+                                streamSources(0),
+                                tableDepth.listTables().stream().filter(table -> tableDepth.staysAtDepth0()))
+                        : stages.stream())
                 .map(InputRunner::getQueue)
                 .toList();
-        return new InputBarrier(rounds, queues, limits::pollOffsets, heldSources, context);
+        return new InputBarrier(rounds, queues, limits::pollOffsets, heldSources, tableDepth, context);
     }
 
     private boolean hasHandlers() {
@@ -249,15 +264,19 @@ final class StageOrder {
 
     private boolean hasTimedSourceAtDepth0() {
         for (InputRunner<?, ?> source : sources) {
-            if (source.getMode() != InputMode.UNTIMED && !isMergedBesideIndependentSource(source)) {
+            if (isTimedAtDepth0(source)) {
                 return true;
             }
         }
         return false;
     }
 
+    private boolean isTimedAtDepth0(InputRunner<?, ?> source) {
+        return source.getMode() != InputMode.UNTIMED && !isMergedBesideIndependentSource(source);
+    }
+
     private boolean isAtDepth0(MergeGroup sourceGroup) {
-        return !sourceGroup.equals(waitingSources) || sourceCalls.areTablesAtDepth0();
+        return !sourceGroup.equals(waitingSources) || tableDepth.isAtDepth0();
     }
 
     private static List<String> listTopics(Stream<InputRunner<?, ?>> inputs) {
@@ -278,6 +297,12 @@ final class StageOrder {
     long runStep(MergeGroup group, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
         if (!abandonedStages.isEmpty()) {
             discardAbandonedRecord();
+            return 1;
+        }
+        if (!unprobedSources.isEmpty()) {
+            clocks.setDepth(0);
+            unprobedSources.getFirst().probeFactory();
+            unprobedSources.removeFirst();
             return 1;
         }
         long units = mayHaveMovedStages ? moveBufferedRecord() : 0;
@@ -333,6 +358,12 @@ final class StageOrder {
             if (isAtDepth0(other) && !other.equals(group) && !sourceOrder.admitFirstRecord(source, other)) {
                 return 0;
             }
+        }
+        if (isTimedAtDepth0(source)
+                && dueWork.hasUnwrittenHandlerAboveDepth0(source.getChecks().getMergeTimeMs())) {
+            // At feature level 2 this record fired that handler, which its own input can have scheduled.
+            clocks.setUnwrittenDepth(0);
+            return 1;
         }
         return sourceCalls.processRecord(source, dueWork, processRecord);
     }
@@ -410,6 +441,7 @@ final class StageOrder {
 
     void saveAttributes(Map<String, String> attributes) {
         depths.saveAttribute(attributes);
+        tableDepth.saveAttribute(attributes);
         heldSources.saveAttributes(attributes);
         sharedTime.saveAttribute(attributes);
         for (int index = 0; index < stages.size(); index++) {

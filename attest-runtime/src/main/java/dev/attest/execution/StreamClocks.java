@@ -142,6 +142,10 @@ final class StreamClocks {
             return writerDepth == UNWRITTEN ? unwrittenDepth : writerDepth;
         }
 
+        boolean isUnwritten() {
+            return writerDepth == UNWRITTEN;
+        }
+
         long getHandlerTimeMs() {
             return Math.max(minTimeMs, getTimeMs(getHandlerDepth()));
         }

@@ -223,7 +223,7 @@ final class TaskScope implements TaskContext {
     /** See {@link SourceCalls#checkStageRecord}. */
     void checkStageRecord(String topic, long timestampMs) {
         if (sourceCalls != null) {
-            sourceCalls.checkStageRecord(topic, timestampMs);
+            sourceCalls.checkStageRecord(topic, timestampMs, currentInput);
         }
     }
 

@@ -82,6 +82,8 @@ public final class StageOffsets {
 
     public static String formatMetadataSuffix(InputProgress progress, String topic) {
         String value = progress.attributes().get(ATTRIBUTE_PREFIX + topic);
-        return HandlerTimes.formatMetadataSuffix(progress) + (value == null ? "" : METADATA_SEPARATOR + value);
+        return HandlerTimes.formatMetadataSuffix(progress)
+                + TableDepthFlag.formatMetadataSuffix(progress)
+                + (value == null ? "" : METADATA_SEPARATOR + value);
     }
 }

@@ -141,6 +141,37 @@ class StageWithTimersTest {
                 .containsExactly("timer", "late");
     }
 
+    @Test
+    @KnownBug("order of the row")
+    void declaredTableFeedsItsStageInOrderBeforeAnyTaskHasSharedItsStore() {
+        TestDriver driver = new TestDriver(
+                createTimerBuilder(OUTPUT)
+                        .addStore(TABLE)
+                        .addInput(ROWS, InputMode.MERGED, Processors.declareTable(task -> record -> {
+                            task.getKeyValueStore(TABLE).put("key", record.getValue());
+                            task.getOutput(STAGE).emit("key", "row");
+                        }))
+                        .addInput(
+                                INPUT,
+                                InputMode.UNTIMED,
+                                task -> record -> task.getOutput(STAGE)
+                                        .emit(
+                                                "key",
+                                                "joined "
+                                                        + task.getKeyValueStore(TABLE)
+                                                                .get("key")))
+                        .build(),
+                2);
+        driver.sendToPartition(ROWS, 1, "key", "", 1);
+        driver.sendToPartition(INPUT, 0, "key", "", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getValue)
+                .hasSize(2)
+                .as("order of the row")
+                .containsExactly("row", "joined null");
+    }
+
     /** The stage schedules a timer for its record of time 0. Its records and the timer go to {@code target} with one key. */
     private static ApplicationBuilder createTimerBuilder(Topic<String, String> target) {
         return Application.builder()
