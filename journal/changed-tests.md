@@ -102,3 +102,5 @@ None shows a wrong result. Latency is not the default, because the last test wou
 **The expectation changed with the product.** `ReplayComparisonTest` and `ExpiredTombstoneTest` require a refusal, then pass the operator's option and assert the same results or more exact ones. `UnknownInputIdTest` expects a halt where `MissingEvidenceTest` expected unattended results; the halt of a healthy application is a known issue (`RetainedInputTest`). `StageOrderLimitsTest` numbers records at their emission, because the order of two inputs is not that of the test's sends. `DiskIsolationTest` calls `startWipe`, as a task does.
 
 **As strict, or stricter:** `Operator`, `StoreObserver`, `EventTimeWorkload`, the simulated second markers, `SimulatedWriter`, `ChaosIT`, `LostTopicsTest`, `RestoreIT`, `FileImportTest`, `CheckpointPolicyTest`, the tests that lost `@KnownBug` or only gained cases, both models, and the six mutations, in which only context or an argument changed.
+
+**Up to 4861ddb2, read only, and as strict.** `LostTopicsIT` expects the flag's new value. `ResultAlignmentTest` fixes a clock offset that it had drawn at random, and keeps its assertions. `ReplayComparisonTest#lostImportHaltsUntilTheOperatorAcceptsTheState` also loses the disk and asserts the same halt; `LostImportRecoveryTest` has the case with the disk.
