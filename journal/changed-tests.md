@@ -103,4 +103,4 @@ None shows a wrong result. Latency is not the default, because the last test wou
 
 **As strict, or stricter:** `Operator`, `StoreObserver`, `EventTimeWorkload`, the simulated second markers, `SimulatedWriter`, `ChaosIT`, `LostTopicsTest`, `RestoreIT`, `FileImportTest`, `CheckpointPolicyTest`, the tests that lost `@KnownBug` or only gained cases, both models, and the six mutations, in which only context or an argument changed.
 
-**Up to 4861ddb2, read only, and as strict.** `LostTopicsIT` expects the flag's new value. `ResultAlignmentTest` fixes a clock offset that it had drawn at random, and keeps its assertions. `ReplayComparisonTest#lostImportHaltsUntilTheOperatorAcceptsTheState` also loses the disk and asserts the same halt; `LostImportRecoveryTest` has the case with the disk.
+**Up to 775da90d, read only, and as strict.** `MissingEvidenceTest` only extracts helpers. `LostTopicsIT` expects the flag's new value. `ResultAlignmentTest` fixes a clock offset that it had drawn at random, and keeps its assertions. `ReplayComparisonTest#lostImportHaltsUntilTheOperatorAcceptsTheState` also loses the disk and asserts the same halt; `LostImportRecoveryTest` has the case with the disk.
