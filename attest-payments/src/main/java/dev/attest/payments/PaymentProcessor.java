@@ -141,7 +141,7 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
                             task.getKeyValueStore(Payments.IMPORTED_TOTALS).get(ImportLedger.getStoreKey()))
                     .getDeferredTimeMs();
         }
-        return deferredTimeMs > 0 && task.getWriteTimeMs() < deferredTimeMs
+        return (deferredTimeMs > 0 && task.getWriteTimeMs() < deferredTimeMs)
                 ? !seenIds.contains(merchant, paymentId) && seenIds.restorePair(merchant, paymentId, deferredTimeMs)
                 : seenIds.add(merchant, paymentId);
     }
