@@ -45,6 +45,20 @@ class BatchEncoderTest {
         assertThat(checkPartition(encoder, maxBatchBytes)).contains("lz4");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-5, Long.MIN_VALUE})
+    void negativeTimestampBecomesNoTimestamp(long timestampMs) {
+        PackedRecords packed = new PackedRecords();
+        packed.addRecord(PARTITION.topic(), PARTITION.partition(), timestampMs, null, new byte[1], new Header[0]);
+
+        List<BatchEncoder.Batch> batches = new BatchEncoder(Compression.NONE)
+                .encodeBatches(packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), MAX_BATCH_BYTES);
+
+        assertThat(batches.get(0).records().records())
+                .extracting(record -> record.timestamp())
+                .containsExactly(RecordBatch.NO_TIMESTAMP);
+    }
+
     /** Returns the codecs of the batches. */
     private Set<String> checkPartition(BatchEncoder encoder, int maxBatchBytes) {
         PackedRecords packed = new PackedRecords();
