@@ -14,6 +14,6 @@
 | The coarse mark alone | Doubles the changelog, and a transfer in every window stops truncation for good |
 | Recompute them during the transfer | Reads as much as a rebuild |
 
-**Cost.** For one window, the owner of a transferred copy reads the changelog at the rate at which it expires. If the checkpoint's commit has no section of a key-value store, as after `attest recover`, the transfer can be refused until the task commits again.
+**Cost.** For one window, the owner of a transferred copy reads the changelog at the rate at which it expires. If the checkpoint's commit has no section of a key-value store, as after `attest recover`, the transfer can be refused until the task commits again. A checkpoint inside a [snapshot](changelog-snapshots.md) is refused likewise, until the source writes its next one; an independent model tester met that after an interrupted snapshot. Replacing the unproven state by the logged rebuild start is no remedy: once promoted, that copy would log an earlier sweep, and a copy that was rebuilt from the later one would count as incomplete.
 
 **Test.** `TransferredRebuildStartTest`.

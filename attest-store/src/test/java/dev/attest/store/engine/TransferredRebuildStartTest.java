@@ -2,6 +2,10 @@ package dev.attest.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.UUID;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.Snapshot;
+import dev.attest.store.CommitChain;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.StateDirectory;
@@ -38,6 +42,35 @@ class TransferredRebuildStartTest extends ManifestTestBase {
         replaceRebuildStart("vvvv8", 7, 3);
 
         assertThat(tryTransfer()).isFalse();
+    }
+
+    @Test
+    void checkpointInsideASnapshotIsRefusedUntilTheNextCheckpoint() throws IOException {
+        try (StateDirectory directory = openDirectory()) {
+            TaskStore store = directory.openTask(IDENTITY);
+            store.setMinFormatVersion(FormatVersion.V2);
+            // The empty store's sweep starts at each commit, so after the rebuild start, which the set holds back.
+            WriteBuffer buffer = store.openWriteBuffer(List.of(SET, TOTALS));
+            for (int index = 0; index < 200; index++) {
+                byte[] key = {(byte) index};
+                buffer.getWindowedSet(SET.name()).add(key, key, nowSeconds);
+            }
+            commitBuffer(store, buffer);
+            commitBuffer(store, buffer);
+            CommitChain chain = new CommitChain(store.getLastCommit().header(), log.size(), new UUID(2, 2), 0);
+            try (Snapshot snapshot = store.openSnapshot(chain, 64)) {
+                CommittedRecord first = new CommittedRecord(snapshot.sealNextRecord(), log.size());
+                assertThat(first.record().isInsideSnapshot()).isTrue();
+                log.add(first);
+                store.apply(first);
+            }
+            writeCheckpoint(store);
+            assertThat(tryTransfer()).isFalse();
+
+            commitBuffer(store, buffer);
+            writeCheckpoint(store);
+            assertThat(tryTransfer()).isTrue();
+        }
     }
 
     @Test
