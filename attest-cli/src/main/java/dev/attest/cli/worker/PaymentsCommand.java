@@ -1,5 +1,6 @@
 package dev.attest.cli.worker;
 
+import java.util.concurrent.CompletableFuture;
 import dev.attest.Attest;
 import dev.attest.RunningWorker;
 import dev.attest.cli.ConnectionOptions;
@@ -136,6 +137,19 @@ public final class PaymentsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        CompletableFuture<RunningWorker> startup = new CompletableFuture<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> handleShutdown(startup)));
+        try {
+            startup.complete(startWorker());
+        } catch (RuntimeException | Error e) {
+            startup.completeExceptionally(e);
+            throw e;
+        }
+        startup.join().getTermination().exceptionally(error -> null).join();
+        return Main.SUCCESS;
+    }
+
+    private RunningWorker startWorker() {
         AttestConfig config = createConfig();
         HttpEndpoints endpoints = http.bindEndpoints();
         HttpEndpoints queries = queryPort == null ? null : new HttpEndpoints(queryHost, queryPort);
@@ -148,11 +162,17 @@ public final class PaymentsCommand implements Callable<Integer> {
         if (queries != null) {
             queries.serveHandlers(Map.of("/totals", new TotalsEndpoint(worker)::handleRequest));
         }
-        // Without halt, the JVM would exit with code 143 after SIGTERM.
-        Runtime.getRuntime()
-                .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopWorker(worker))));
-        worker.getTermination().exceptionally(error -> null).join();
-        return Main.SUCCESS;
+        return worker;
+    }
+
+    /** Without halt, the JVM would exit with code 143 after SIGTERM. A failed {@code startup} keeps its own exit code. */
+    private static void handleShutdown(CompletableFuture<RunningWorker> startup) {
+        if (!startup.isDone()) {
+            // There is no task to hand over yet, and the checks of Kafka can block for a minute.
+            Runtime.getRuntime().halt(Main.SUCCESS);
+        } else if (!startup.isCompletedExceptionally()) {
+            Runtime.getRuntime().halt(stopWorker(startup.join()));
+        }
     }
 
     /** Hands the tasks over unless the worker has already failed, and returns the process's exit code. */
