@@ -1,6 +1,5 @@
 package dev.attest.cli.worker;
 
-import java.util.concurrent.CompletableFuture;
 import dev.attest.Attest;
 import dev.attest.RunningWorker;
 import dev.attest.cli.ConnectionOptions;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -9,6 +9,7 @@ import dev.attest.faults.log.VirtualCluster.Treatment;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
+import dev.attest.log.LogException;
 import dev.attest.log.kafka.KafkaLog;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,10 +33,13 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -168,6 +172,50 @@ class ProtocolFaultIT {
                 assertThat(offsets).doesNotContain(0L);
                 return offsets.equals(List.of(1L, 1L));
             });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deposedCoordinatorDoesNotProveThatMarkersAreWritten(boolean isRoutedToDeposedCoordinator) {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster);
+                KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(
+                        Map.of(
+                                "bootstrap.servers", real.getBootstrapServers(),
+                                "transaction.timeout.ms", 600_000,
+                                "transactional.id", fixture.topics.getTransactionalId(UUID.randomUUID())),
+                        new ByteArraySerializer(),
+                        new ByteArraySerializer())) {
+            TopicPartition partition = fixture.getOutput(0);
+            producer.initTransactions();
+            producer.beginTransaction();
+            var unused = producer.send(new ProducerRecord<>(partition.topic(), 0, null, new byte[1]));
+            producer.flush();
+            long producerId = await().atMost(Duration.ofMinutes(1))
+                    .until(
+                            () -> fixture.waitFor(log.readBatches(partition, 0)).batches(),
+                            batches -> !batches.isEmpty())
+                    .get(0)
+                    .producerId();
+            int coordinatorId = cluster.view.getCoordinator();
+            if (isRoutedToDeposedCoordinator) {
+                cluster.staleCoordinatorId = coordinatorId;
+                // A coordinator without followers answers this once its append has timed out.
+                Treatment failedAppend = new Treatment(Errors.COORDINATOR_NOT_AVAILABLE, 0, false, 0);
+                cluster.treatments = api -> api == ApiKeys.INIT_PRODUCER_ID ? failedAppend : Treatment.NONE;
+                assertThatThrownBy(log.hasWrittenAllMarkers(producerId)::join).hasCauseInstanceOf(LogException.class);
+            } else {
+                cluster.staleCoordinatorId = (coordinatorId + 1) % VirtualCluster.BROKER_COUNT;
+                assertThat(fixture.waitFor(log.hasWrittenAllMarkers(producerId)))
+                        .isFalse();
+            }
+
+            cluster.staleCoordinatorId = VirtualCluster.NO_BROKER;
+            cluster.treatments = api -> Treatment.NONE;
+            producer.commitTransaction();
+            await().atMost(Duration.ofMinutes(1)).until(() -> fixture.waitFor(log.hasWrittenAllMarkers(producerId)));
         }
     }
 

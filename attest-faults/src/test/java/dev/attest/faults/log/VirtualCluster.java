@@ -66,6 +66,8 @@ final class VirtualCluster implements AutoCloseable {
     volatile int resolutionShift;
     /** The metadata of the brokers that no longer receive updates. */
     final Map<Integer, View> staleViews = new ConcurrentHashMap<>();
+    /** Reports every transaction as committed, like a deposed coordinator that has missed the start of the next one. */
+    volatile int staleCoordinatorId = NO_BROKER;
     /** The next response of each of these types has a wrong correlation ID. */
     final Set<ApiKeys> malformedApis = ConcurrentHashMap.newKeySet();
 

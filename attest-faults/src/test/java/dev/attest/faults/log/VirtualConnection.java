@@ -23,12 +23,14 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -223,6 +225,11 @@ final class VirtualConnection {
                     .forEach(data -> data.setNodeId(id).setPort(view.ports().get(id)));
         } else if (response instanceof ListOffsetsResponse offsets && cluster.staleViews.containsKey(brokerId)) {
             offsets.topics().forEach(topic -> topic.partitions().forEach(data -> data.setOffset(0)));
+        } else if (response instanceof ListTransactionsResponse listed && cluster.staleCoordinatorId == brokerId) {
+            listed.data().transactionStates().forEach(data -> data.setTransactionState("CompleteCommit"));
+        } else if (response instanceof DescribeTransactionsResponse described
+                && cluster.staleCoordinatorId == brokerId) {
+            described.data().transactionStates().forEach(data -> data.setTransactionState("CompleteCommit"));
         } else if (response instanceof FetchResponse fetch) {
             translateFetch(fetch, view, treatment);
         }

@@ -2,8 +2,8 @@ package dev.attest.faults.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.Installation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -29,9 +29,14 @@ public final class DurableState {
     /** Fails unless the broker that answered the latest request also answers {@code write} and the description. */
     static CompletableFuture<Description> describeAfterWrite(
             TransactionCoordinator coordinator, Supplier<CompletableFuture<?>> write) {
-        if (!coordinator.canSeeElections()) {
-            return CompletableFuture.failedFuture(createAclError());
-        }
+        return coordinator.canSeeElections()
+                ? describeOnSameBroker(coordinator, write)
+                : CompletableFuture.failedFuture(createAclError());
+    }
+
+    /** Like {@link #describeAfterWrite}, but misses a re-election of that broker unless {@code coordinator} can see elections. */
+    static CompletableFuture<Description> describeOnSameBroker(
+            TransactionCoordinator coordinator, Supplier<CompletableFuture<?>> write) {
         long interruptionCount = coordinator.getInterruptionCount();
         return write.get()
                 .thenCompose(unused -> coordinator.describeTransaction())

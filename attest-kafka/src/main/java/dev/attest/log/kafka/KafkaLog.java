@@ -15,6 +15,7 @@ import dev.attest.log.Topics;
 import dev.attest.log.Traffic;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
+import dev.attest.log.fence.TransactionCompletion;
 import dev.attest.log.kafka.marker.CommitMarkerSearch;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.protocol.BatchLookup;
@@ -39,7 +40,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -446,24 +446,33 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<Boolean> isSessionProducer(long producerId) {
-        return hasSessionInState(producerId, state -> true);
+        return findSessionTransactionalId(producerId).thenApply(Optional::isPresent);
     }
 
     @Override
     public CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId) {
-        return markerGuard != null
-                ? CompletableFuture.completedFuture(false)
-                : hasSessionInState(producerId, Set.of("CompleteCommit", "CompleteAbort", "Empty")::contains);
+        if (markerGuard != null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return findSessionTransactionalId(producerId)
+                .thenCompose(id -> id.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : Futures.translateFailure(
+                                "confirm the state of transactional ID " + id.get(),
+                                () -> coordinators.runOperation(
+                                        id.get(),
+                                        coordinator ->
+                                                TransactionCompletion.confirmCompletion(coordinator, producerId))));
     }
 
-    private CompletableFuture<Boolean> hasSessionInState(long producerId, Predicate<String> isExpectedState) {
+    private CompletableFuture<Optional<String>> findSessionTransactionalId(long producerId) {
         return Futures.translateFailure(
                 "find the transactional ID of producer ID " + producerId,
                 () -> TransactionalIdLookup.listTransactionalIds(requests, producerId)
-                        .thenApply(ids -> ids.stream()
-                                .anyMatch(id -> topics.findSessionId(id.transactionalId())
-                                                .isPresent()
-                                        && isExpectedState.test(id.transactionState()))));
+                        .thenApply(states -> states.stream()
+                                .map(state -> state.transactionalId())
+                                .filter(id -> topics.findSessionId(id).isPresent())
+                                .findFirst()));
     }
 
     @Override

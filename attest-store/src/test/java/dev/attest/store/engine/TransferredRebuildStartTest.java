@@ -2,12 +2,11 @@ package dev.attest.store.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.UUID;
-import dev.attest.store.CommittedRecord;
-import dev.attest.store.Snapshot;
 import dev.attest.store.CommitChain;
+import dev.attest.store.CommittedRecord;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.FormatVersion;
+import dev.attest.store.Snapshot;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
@@ -16,6 +15,7 @@ import dev.attest.store.io.ByteReader;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** No part of a transferred manifest can move the rebuild start past a commit that a rebuild needs. */

@@ -52,7 +52,8 @@ class BatchEncoderTest {
         packed.addRecord(PARTITION.topic(), PARTITION.partition(), timestampMs, null, new byte[1], new Header[0]);
 
         List<BatchEncoder.Batch> batches = new BatchEncoder(Compression.NONE)
-                .encodeBatches(packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), MAX_BATCH_BYTES);
+                .encodeBatches(
+                        packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), MAX_BATCH_BYTES);
 
         assertThat(batches.get(0).records().records())
                 .extracting(record -> record.timestamp())

@@ -1,0 +1,29 @@
+package dev.attest.log.fence;
+
+import dev.attest.log.fence.TransactionCoordinator.Description;
+import java.util.concurrent.CompletableFuture;
+
+/** Proves that a coordinator has written the markers of a producer's transactions ({@code journal/deposed-coordinator.md}). */
+public final class TransactionCompletion {
+    private TransactionCompletion() {}
+
+    /**
+     * Gives whether every transaction that {@code producerId} began before the call is complete. A deposed coordinator still
+     * describes an earlier transaction, but cannot replicate a write, so the answer counts only after one.
+     */
+    public static CompletableFuture<Boolean> confirmCompletion(TransactionCoordinator coordinator, long producerId) {
+        return coordinator
+                .describeTransaction()
+                .thenCompose(before -> isComplete(before, producerId)
+                        ? DurableState.describeOnSameBroker(coordinator, coordinator::appendProbe)
+                                .thenApply(after -> isComplete(after, producerId))
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    private static boolean isComplete(Description session, long producerId) {
+        return switch (session.state()) {
+            case EMPTY, COMPLETE_COMMIT, COMPLETE_ABORT -> session.producerId() == producerId;
+            default -> false;
+        };
+    }
+}
