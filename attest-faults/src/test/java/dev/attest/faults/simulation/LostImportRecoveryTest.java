@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.ResultPolicy;
@@ -114,6 +115,24 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
 
         assertThatThrownBy(() -> process.runAction(RecoveryTestBase::resumeTask))
                 .hasMessageContaining("up to offset 1, which now ends at offset 0");
+    }
+
+    @Test
+    @KnownBug("result without the lost opening balance")
+    void importThatLeftNoEvidenceGivesNoWrongTotal() {
+        StateDisk older = machine.getDisk().copy(2);
+        var offsets = Map.copyOf(environment.cluster().getGroupOffsets());
+        importTotal(1_000);
+        runWorker();
+        machine.replaceDisk(older);
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().getGroupOffsets().putAll(offsets);
+        loseCommitsAndImports(0);
+        appendPayment("next", 100);
+
+        assertThat(runWorker())
+                .as("result without the lost opening balance")
+                .allMatch(result -> result.contains("\"total_minor\":1100,"));
     }
 
     @Test

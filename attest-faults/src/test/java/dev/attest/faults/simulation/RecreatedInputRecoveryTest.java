@@ -2,7 +2,9 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -105,6 +107,21 @@ class RecreatedInputRecoveryTest extends PaymentRecoveryTestBase {
         recreateInputAndProcess();
 
         assertRefusalAfterLoss();
+    }
+
+    @Test
+    @KnownBug("resume without the intermediate topic's payments")
+    void intermediateTopicIsNoticedAfterItsFirstResultHasExpired() {
+        recreateInputAndProcess("first");
+        output.deleteBefore(output.getOffsets().end());
+        appendPayment("second", 1);
+        runWorker();
+        recreateInputAndProcess();
+        restoreKeptState();
+
+        assertThat(catchThrowable(() -> runAction(RecoveryTestBase::resumeTask)))
+                .as("resume without the intermediate topic's payments")
+                .isNotNull();
     }
 
     @ParameterizedTest
