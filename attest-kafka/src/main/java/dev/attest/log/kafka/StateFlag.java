@@ -52,8 +52,9 @@ final class StateFlag {
 
     /** The write cites the described producer epoch, so a delayed request cannot undo a later {@link #clearValue}. */
     CompletableFuture<Void> setValue() {
+        // After a failed first write, the coordinator describes the ID with epoch -1, which no request may cite.
         return describeId()
-                .thenCompose(state -> state.errorCode() == Errors.NONE.code()
+                .thenCompose(state -> state.errorCode() == Errors.NONE.code() && state.producerEpoch() >= 0
                         ? CompletableFuture.completedFuture(state)
                         : clearValue().thenCompose(unused -> describeId()))
                 .thenCompose(state -> {
