@@ -8,7 +8,8 @@ import org.apache.kafka.common.Cluster;
 
 /** The assignor of a {@link GroupFence}. No other consumer supports it, so the broker refuses to let one join. */
 public final class FenceAssignor implements ConsumerPartitionAssignor {
-    static final String NAME = "attest-fence";
+    /** Also the {@code group.instance.id} of the fence's member. */
+    public static final String NAME = "attest-fence";
 
     @Override
     public String name() {

@@ -3,6 +3,7 @@ package dev.attest.cli.state;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.importer.ApplicationFence;
+import dev.attest.cli.importer.FenceAssignor;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
@@ -69,6 +70,7 @@ public final class ResetCommand implements Runnable {
         StatusSource.requireStopped(config);
         try (Admin admin = connection.connectAdmin()) {
             List<String> internalTopics = listInternalTopics(admin, config);
+            requireEmptyGroup(admin, applicationId);
             checkSilentWorkers(admin, config);
             if (mode.isExecution) {
                 clearStateFlag(config);
@@ -83,6 +85,30 @@ public final class ResetCommand implements Runnable {
             System.out.println(
                     "Input and output topics stay, so the next start repeats the results of all retained input.");
             System.out.println("Before that start, delete " + applicationId + "/ in every worker's state directory.");
+        }
+    }
+
+    /** Kafka deletes no group that has members. Workers are none, so each belongs to another program. */
+    private static void requireEmptyGroup(Admin admin, String applicationId) {
+        List<String> members;
+        try {
+            members = ClusterAdmin.getResult(admin.describeConsumerGroups(List.of(applicationId)).all())
+                    .values().stream()
+                    .flatMap(group -> group.members().stream())
+                    .map(member -> member.groupInstanceId().orElse(member.consumerId()))
+                    .toList();
+        } catch (GroupIdNotFoundException e) {
+            return;
+        }
+        String prefix = "application " + applicationId + " is not reset: its consumer group has ";
+        if (members.contains(FenceAssignor.NAME)) {
+            throw new IllegalStateException(prefix + "the member " + FenceAssignor.NAME
+                    + ", the fence of a cut-over to another application. Once that cut-over is complete, remove"
+                    + " --start-from-group from that application's workers, run 'attest cutover --release-group"
+                    + " --start-from-group " + applicationId + "' with its --application-id and --input, and repeat this command");
+        }
+        if (!members.isEmpty()) {
+            throw new IllegalStateException(prefix + "the members " + members + ". Stop those consumers, and repeat this command");
         }
     }
 

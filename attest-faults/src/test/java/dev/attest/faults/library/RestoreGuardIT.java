@@ -79,6 +79,27 @@ class RestoreGuardIT {
     }
 
     @Test
+    void resetOfAReplacedApplicationNamesTheFenceAndSucceedsAfterItsRelease() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "retired", "retired", 1);
+                var target = new MigratingApplication(cluster, directory, "current", "retired", 1)) {
+            ExportedState backup = restoreOnePayment(source, target);
+            source.stopWorker();
+            target.cutOver(backup, "--start-from-group=retired").requireExitCode(0);
+            source.sendPayment(null, "m", "next", 1);
+            assertThat(source.readResults(2)).hasSize(2);
+
+            for (String mode : List.of("--dry-run", "--execute")) {
+                await().atMost(MigratingApplication.TIMEOUT)
+                        .untilAsserted(() -> assertThat(source.getJob().runCommand("reset", mode).requireExitCode(1))
+                                .contains("attest-fence", "attest cutover --release-group --start-from-group retired"));
+            }
+
+            target.runCommand("cutover", "--release-group", "--start-from-group=retired").requireExitCode(0);
+            source.getJob().runCommand("reset", "--execute").requireExitCode(0);
+        }
+    }
+
+    @Test
     void resultsAfterTheGroupOffsetAreNotRepeated() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "unpublished", "unpublished", 1);
                 var target = new MigratingApplication(cluster, directory, "continued", "unpublished", 1)) {
