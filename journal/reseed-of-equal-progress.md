@@ -11,3 +11,13 @@
 **Test.** `ReseedOrderTest`.
 
 **Cost.** A disk that lacks only commits without results, such as sweeps, is skipped too if the log has lost one of them and has a later one. `--repeat-results` accepts it.
+
+## Commits of different changelogs
+
+**Found by** an independent model tester. After two deletions of the changelog while timers of one time fired, a disk that had missed the first recovery won in either order, and about 150 of 9,000 timers repeated. A test then showed that such a disk also replaced a commit of the current changelog.
+
+**Cause.** A recreated changelog starts at sequence number 1, so the earlier changelog's disk had the higher number.
+
+**Fix.** The note also names the commit's changelog. Between two changelogs, the one in which the task last ran wins; the repin's halt has its ID. If neither is known to be that one, as after a loss of the control topic too, the second disk is skipped with that reason, and `--repeat-results` accepts it. Continuing the sequence numbers in the new changelog was rejected, because it changes how every release's chain starts.
+
+**Tests.** `ReseedOrderTest#diskOfTheLaterChangelogWinsInEitherOrder` and `#diskOfAnEarlierChangelogDoesNotReplaceACommitOfTheCurrentOne`.

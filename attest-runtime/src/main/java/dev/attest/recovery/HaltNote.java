@@ -3,8 +3,10 @@ package dev.attest.recovery;
 import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.RebuildStart;
+import dev.attest.store.TaskIdentity;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,12 +31,17 @@ enum HaltNote {
     private static final List<String> LOSS_PHRASES =
             List.of("the disk is ahead of the log", "the disk holds ", "has lost commit");
 
-    private static final Pattern STATE_SOURCE = Pattern.compile(" \\[state of commit (\\d+), hash (\\w+)]");
+    private static final Pattern STATE_SOURCE =
+            Pattern.compile(" \\[state of commit (\\d+), hash (\\w+), changelog ([\\w-]+)]");
 
-    /** The commit whose state the log has. An operator's commits add sequence numbers, but no results. */
-    record StateSource(long sequence, String hash) {
-        StateSource(CommitHeader commit) {
-            this(commit.sequence(), commit.hash().toString());
+    /**
+     * The commit whose state the log has. An operator's commits add sequence numbers, but no results.
+     *
+     * @param changelogId the topic in which {@code sequence} counts; a recreated changelog starts at 1 again
+     */
+    record StateSource(long sequence, String hash, UUID changelogId) {
+        StateSource(CommitHeader commit, TaskIdentity identity) {
+            this(commit.sequence(), commit.hash().toString(), identity.changelogTopicId());
         }
     }
 
@@ -89,7 +96,9 @@ enum HaltNote {
     static @Nullable StateSource findStateSource(DamagedLog log, int partition) {
         ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
         Matcher matcher = STATE_SOURCE.matcher(halt == null ? "" : halt.reason());
-        return matcher.find() ? new StateSource(Long.parseLong(matcher.group(1)), matcher.group(2)) : null;
+        return matcher.find()
+                ? new StateSource(Long.parseLong(matcher.group(1)), matcher.group(2), UUID.fromString(matcher.group(3)))
+                : null;
     }
 
     static void setStateSource(DamagedLog log, int partition, StateSource source) {
@@ -99,7 +108,7 @@ enum HaltNote {
                     log,
                     halt,
                     STATE_SOURCE.matcher(halt.reason()).replaceAll("") + " [state of commit " + source.sequence()
-                            + ", hash " + source.hash() + "]");
+                            + ", hash " + source.hash() + ", changelog " + source.changelogId() + "]");
         }
     }
 

@@ -203,7 +203,10 @@ final class OperatorSession implements AutoCloseable {
     void commitRecords(Consumer<Consumer<CommitRecord>> source) {
         CommitHeader parent = chain.parent();
         if (parent != null && HaltNote.findStateSource(log, changelog.partition()) == null) {
-            HaltNote.setStateSource(log, changelog.partition(), new HaltNote.StateSource(parent));
+            HaltNote.setStateSource(
+                    log,
+                    changelog.partition(),
+                    new HaltNote.StateSource(parent, log.getSource().getIdentity(changelog.partition())));
         }
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();

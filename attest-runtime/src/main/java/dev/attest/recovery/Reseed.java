@@ -112,12 +112,15 @@ public final class Reseed {
                         content.identity().equals(log.getSource().getIdentity(partition)))
                 : markPositions(log, partition, content.identity(), newest.progress());
         HaltNote.StateSource noted = HaltNote.findStateSource(log, partition);
-        HaltNote.StateSource source = isAtLastCommit && noted != null ? noted : new HaltNote.StateSource(newest);
-        boolean hasLoggedState =
-                isAtLastCommit || (last != null && source.equals(noted) && hasEqualProgress(progress, last.progress()));
-        String newer = isAtLastCommit || policy.mayRepeat()
-                ? null
-                : findNewerProgress(log, partition, progress, newest.sequence(), last);
+        HaltNote.StateSource source =
+                isAtLastCommit && noted != null ? noted : new HaltNote.StateSource(newest, content.identity());
+        boolean hasLoggedState = isAtLastCommit
+                || (last != null
+                        && noted != null
+                        && source.hash().equals(noted.hash())
+                        && hasEqualProgress(progress, last.progress()));
+        String newer =
+                isAtLastCommit || policy.mayRepeat() ? null : findNewerProgress(log, partition, progress, source, last);
         if (newer != null) {
             log.printLine(
                     "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)
@@ -204,10 +207,7 @@ public final class Reseed {
     /** A position without a topic ID belongs to the inputs that were pinned together with its disk's changelog. */
     private static InputProgress markPositions(
             DamagedLog log, int partition, TaskIdentity disk, InputProgress progress) {
-        Function<String, @Nullable UUID> pinnedIds = FormerTopicIds.parseIds(
-                        log.getControl().getTask(partition).halt())
-                .<Function<String, @Nullable UUID>>map(ids -> ids::get)
-                .orElse(log::getTopicId);
+        Function<String, @Nullable UUID> pinnedIds = getIdsBeforeHalt(log, partition);
         TaskIdentity current = log.getSource().getIdentity(partition);
         UUID changelogId = pinnedIds.apply(log.getTopics().getChangelog());
         boolean isPinned =
@@ -221,7 +221,11 @@ public final class Reseed {
 
     /** Describes the evidence that the task has committed input which {@code disk} does not cover, or returns null. */
     private static @Nullable String findNewerProgress(
-            DamagedLog log, int partition, InputProgress disk, long diskSequence, @Nullable CommitHeader last) {
+            DamagedLog log,
+            int partition,
+            InputProgress disk,
+            HaltNote.StateSource diskSource,
+            @Nullable CommitHeader last) {
         InputProgress logged = last == null ? null : FormerPositions.getProgress(log, partition, last);
         if (logged != null
                 && (disk.streamTimeMs() < logged.streamTimeMs()
@@ -235,14 +239,42 @@ public final class Reseed {
         }
         // Timers, windows and buffered stage records give results without a change of positions or stream time.
         if (last != null && hasEqualProgress(disk, last.progress())) {
-            HaltNote.StateSource noted = HaltNote.findStateSource(log, partition);
-            long loggedSequence = noted == null ? last.sequence() : noted.sequence();
-            if (diskSequence < loggedSequence) {
-                return "the log's, and its commit " + diskSequence + " precedes commit " + loggedSequence;
+            String order = describeEarlierCommit(log, partition, diskSource, last);
+            if (order != null) {
+                return "the log's, and its commit " + diskSource.sequence() + " " + order;
             }
         }
         Map<String, Long> published = log.findLaterPublishedOffsets(partition, disk);
         return published.isEmpty() ? null : "the consumer group's " + published;
+    }
+
+    /** Describes why {@code disk} may not replace the state at {@code last}, which has equal progress, or returns null. */
+    private static @Nullable String describeEarlierCommit(
+            DamagedLog log, int partition, HaltNote.StateSource disk, CommitHeader last) {
+        TaskIdentity current = log.getSource().getIdentity(partition);
+        HaltNote.StateSource logged = Objects.requireNonNullElse(
+                HaltNote.findStateSource(log, partition), new HaltNote.StateSource(last, current));
+        if (!disk.changelogId().equals(logged.changelogId())
+                && !disk.changelogId().equals(current.changelogTopicId())) {
+            UUID latestId =
+                    getIdsBeforeHalt(log, partition).apply(log.getTopics().getChangelog());
+            boolean isLatest = disk.changelogId().equals(latestId);
+            if (!logged.changelogId().equals(current.changelogTopicId())) {
+                return isLatest ? null : "is of another changelog, which is not known to be the later one";
+            }
+            if (latestId != null && !isLatest) {
+                return "is of an earlier changelog";
+            }
+            // The current changelog can be a mirror of the disk's, with the same sequence numbers.
+        }
+        return disk.sequence() < logged.sequence() ? "precedes commit " + logged.sequence() : null;
+    }
+
+    /** Returns the ID of each topic when the task last ran, or null for one that is unknown. */
+    private static Function<String, @Nullable UUID> getIdsBeforeHalt(DamagedLog log, int partition) {
+        return FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
+                .<Function<String, @Nullable UUID>>map(ids -> ids::get)
+                .orElse(log::getTopicId);
     }
 
     private static boolean hasEqualProgress(InputProgress first, InputProgress second) {

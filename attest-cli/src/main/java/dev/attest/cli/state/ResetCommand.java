@@ -92,11 +92,14 @@ public final class ResetCommand implements Runnable {
     private static void requireEmptyGroup(Admin admin, String applicationId) {
         List<String> members;
         try {
-            members = ClusterAdmin.getResult(admin.describeConsumerGroups(List.of(applicationId)).all())
-                    .values().stream()
-                    .flatMap(group -> group.members().stream())
-                    .map(member -> member.groupInstanceId().orElse(member.consumerId()))
-                    .toList();
+            members =
+                    ClusterAdmin.getResult(admin.describeConsumerGroups(List.of(applicationId))
+                                    .all())
+                            .values()
+                            .stream()
+                            .flatMap(group -> group.members().stream())
+                            .map(member -> member.groupInstanceId().orElse(member.consumerId()))
+                            .toList();
         } catch (GroupIdNotFoundException e) {
             return;
         }
@@ -105,10 +108,12 @@ public final class ResetCommand implements Runnable {
             throw new IllegalStateException(prefix + "the member " + FenceAssignor.NAME
                     + ", the fence of a cut-over to another application. Once that cut-over is complete, remove"
                     + " --start-from-group from that application's workers, run 'attest cutover --release-group"
-                    + " --start-from-group " + applicationId + "' with its --application-id and --input, and repeat this command");
+                    + " --start-from-group " + applicationId
+                    + "' with its --application-id and --input, and repeat this command");
         }
         if (!members.isEmpty()) {
-            throw new IllegalStateException(prefix + "the members " + members + ". Stop those consumers, and repeat this command");
+            throw new IllegalStateException(
+                    prefix + "the members " + members + ". Stop those consumers, and repeat this command");
         }
     }
 

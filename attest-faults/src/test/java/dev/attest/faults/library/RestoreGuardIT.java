@@ -90,11 +90,14 @@ class RestoreGuardIT {
 
             for (String mode : List.of("--dry-run", "--execute")) {
                 await().atMost(MigratingApplication.TIMEOUT)
-                        .untilAsserted(() -> assertThat(source.getJob().runCommand("reset", mode).requireExitCode(1))
+                        .untilAsserted(() -> assertThat(source.getJob()
+                                        .runCommand("reset", mode)
+                                        .requireExitCode(1))
                                 .contains("attest-fence", "attest cutover --release-group --start-from-group retired"));
             }
 
-            target.runCommand("cutover", "--release-group", "--start-from-group=retired").requireExitCode(0);
+            target.runCommand("cutover", "--release-group", "--start-from-group=retired")
+                    .requireExitCode(0);
             source.getJob().runCommand("reset", "--execute").requireExitCode(0);
         }
     }

@@ -84,7 +84,9 @@ class StateFlagIT {
     private static boolean lacksProducerEpoch(String applicationId) {
         String flagId = Topics.createInternal(applicationId).getStateFlagId();
         try {
-            return getResult(cluster.getAdmin().describeTransactions(List.of(flagId)).description(flagId))
+            return getResult(cluster.getAdmin()
+                                    .describeTransactions(List.of(flagId))
+                                    .description(flagId))
                             .producerEpoch()
                     < 0;
         } catch (TransactionalIdNotFoundException e) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
 import dev.attest.store.CommitHeader;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.TreeMap;
@@ -25,6 +28,28 @@ class ReseedOrderTest extends RecoveryTestBase {
 
         runAction(isNewestFirst ? machine.getDisk() : staleDisk, RecoveryTestBase::reseedTask);
         runAction(isNewestFirst ? staleDisk : machine.getDisk(), RecoveryTestBase::reseedTask);
+
+        assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskOfTheLaterChangelogWinsInEitherOrder(boolean isNewestFirst) {
+        StateDisk staleDisk = commitVersionToNewChangelog();
+        recreateChangelog();
+
+        runAction(isNewestFirst ? machine.getDisk() : staleDisk, RecoveryTestBase::reseedTask);
+        runAction(isNewestFirst ? staleDisk : machine.getDisk(), RecoveryTestBase::reseedTask);
+
+        assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
+    }
+
+    @Test
+    void diskOfAnEarlierChangelogDoesNotReplaceACommitOfTheCurrentOne() {
+        StateDisk staleDisk = commitVersionToNewChangelog();
+        publishHalt();
+
+        runAction(staleDisk, RecoveryTestBase::reseedTask);
 
         assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
     }
@@ -68,6 +93,31 @@ class ReseedOrderTest extends RecoveryTestBase {
         runAction(RecoveryTestBase::setCopiesAside);
 
         assertThat(readLastHaltReason()).contains("state and results can differ");
+    }
+
+    /** Returns a disk of the former changelog, which lacks the version but has a higher sequence number. */
+    private StateDisk commitVersionToNewChangelog() {
+        StateDisk staleDisk = machine.getDisk().copy(2);
+        CommitHeader stale = readDiskCommit();
+        recreateChangelog();
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, new ResultPolicy(false, false, true)));
+        machine.setEnabled(true);
+        runFor(10_000);
+        stopWorker();
+        commitVersion("1");
+        applyCommitsToDisk();
+        CommitHeader current = readDiskCommit();
+        assertThat(current.sequence()).isLessThan(stale.sequence());
+        assertThat(current.progress().positions()).isEqualTo(stale.progress().positions());
+        assertThat(current.progress().streamTimeMs()).isEqualTo(stale.progress().streamTimeMs());
+        return staleDisk;
+    }
+
+    private void recreateChangelog() {
+        recreateTopic(environment.getTopics().getChangelog());
+        runAction(Repin::replaceIdentity);
     }
 
     private void commitVersion(String version) {

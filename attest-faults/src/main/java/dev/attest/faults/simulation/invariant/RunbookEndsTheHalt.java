@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /** After the runbook's steps, no copy finds damage again. */
 public final class RunbookEndsTheHalt implements Invariant {
     /** The resume adds these notes to a halt before it clears it. */
-    private static final String NOTE_PATTERN = " \\[(input moved|state of commit \\d+, hash \\w+)]";
+    private static final String NOTE_PATTERN = " \\[(input moved|state of commit \\d+, hash \\w+, changelog [\\w-]+)]";
 
     private final Map<String, String> reasons = new HashMap<>();
     private boolean isRepaired;
