@@ -25,7 +25,8 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
 
     @Override
     boolean isLive(byte[] stored) {
-        return time.getReadTimeMs() <= TimePrefix.getTimeMs(stored);
+        long readTimeMs = entries instanceof VersionedTable ? time.getVersionReadTimeMs() : time.getReadTimeMs();
+        return readTimeMs <= TimePrefix.getTimeMs(stored);
     }
 
     @Override

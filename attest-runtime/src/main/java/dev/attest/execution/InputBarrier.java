@@ -113,7 +113,9 @@ final class InputBarrier {
         for (int index = 0; index < queues.size(); index++) {
             Request<Long> endOffset = ownEndOffsets.get(index);
             InputQueue queue = queues.get(index);
-            if (heldSources.isUnstarted(queue.getPartition().topic())) {
+            String topic = queue.getPartition().topic();
+            // A lookup can change a table's depth while the barrier waits.
+            if (heldSources.isUnstarted(topic) || (tableDepth != null && tableDepth.isTableAtDepth1(topic))) {
                 continue;
             }
             if (!endOffset.poll() || !queue.hasReached(limitOffset(queue.getPartition(), endOffset.getResult()))) {

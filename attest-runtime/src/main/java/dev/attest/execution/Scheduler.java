@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.StoreSpec;
+import dev.attest.api.TaskContext;
 import dev.attest.api.TimerHandler;
 import dev.attest.api.TransientException;
 import dev.attest.api.WindowHandler;
@@ -14,8 +15,11 @@ import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +44,8 @@ final class Scheduler {
             long timestampOffsetMs,
             Action action) {}
 
-    private record HandlerQueue(DueQueue entries, StreamClocks.HandlerClock clock) {}
+    /** @param lookups the stores that the handler's factory has looked up, until {@link SharedStores} has them */
+    private record HandlerQueue(DueQueue entries, StreamClocks.HandlerClock clock, Set<String> lookups) {}
 
     private final TaskScope scope;
     private final TableGate tables;
@@ -72,6 +77,7 @@ final class Scheduler {
         while (schedules.size() < factories.size()) {
             schedules.add(factories.get(schedules.size()).get());
         }
+        recordLookupsOfDepth0();
         Schedule earliest = null;
         byte[] earliestKey = null;
         long limitMs = Long.MAX_VALUE;
@@ -94,6 +100,28 @@ final class Scheduler {
         }
         runAction(earliest, earliestKey);
         return true;
+    }
+
+    private <T> T createHandler(Function<TaskContext, T> factory, String subject, Set<String> lookups) {
+        scope.setHandlerLookups(lookups);
+        try {
+            return scope.callFactory(factory, subject);
+        } finally {
+            scope.setHandlerLookups(null);
+        }
+    }
+
+    /** A handler's depth is known only after the first write of its timers or windows. */
+    private void recordLookupsOfDepth0() {
+        for (int index = 0; index < handlerQueues.size(); index++) {
+            HandlerQueue queue = handlerQueues.get(index);
+            if (!queue.lookups().isEmpty()
+                    && !queue.clock().isUnwritten()
+                    && queue.clock().getHandlerDepth() == 0) {
+                scope.recordHandlerLookups(queue.lookups());
+                queue.lookups().clear();
+            }
+        }
     }
 
     /**
@@ -213,11 +241,12 @@ final class Scheduler {
     private <K> Supplier<Schedule> prepareTimers(Application.TimerBinding<K> binding) {
         DueQueue queue = scope.openQueue(StoreLayout.getName(binding.spec()));
         StreamClocks.HandlerClock clock = clocks.getHandlerClock(binding.spec().name());
-        handlerQueues.add(new HandlerQueue(queue, clock));
+        Set<String> lookups = new HashSet<>();
+        handlerQueues.add(new HandlerQueue(queue, clock, lookups));
         String subject = "handler of timers " + binding.spec().name();
         return () -> {
             TypedTimers<K> timers = scope.getStores().openTimers(binding.spec());
-            TimerHandler<K> handler = scope.callFactory(binding.factory(), subject);
+            TimerHandler<K> handler = createHandler(binding.factory(), subject, lookups);
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     /* isHandler= */ true,
@@ -232,12 +261,13 @@ final class Scheduler {
     private <K, V> Supplier<Schedule> prepareWindows(Application.WindowBinding<K, V> binding) {
         DueQueue queue = scope.openQueue(StoreLayout.getName(binding.spec()));
         StreamClocks.HandlerClock clock = clocks.getHandlerClock(binding.spec().name());
-        handlerQueues.add(new HandlerQueue(queue, clock));
+        Set<String> lookups = new HashSet<>();
+        handlerQueues.add(new HandlerQueue(queue, clock, lookups));
         String subject = "handler of windows " + binding.spec().name();
         long timestampOffsetMs = -binding.spec().grace().toMillis() - 1;
         return () -> {
             TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(binding.spec());
-            WindowHandler<K, V> handler = scope.callFactory(binding.factory(), subject);
+            WindowHandler<K, V> handler = createHandler(binding.factory(), subject, lookups);
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     /* isHandler= */ true,

@@ -71,6 +71,11 @@ final class SourceCalls {
         }
     }
 
+    /** Records a lookup in the factory of a handler of depth 0. */
+    void recordHandlerLookup(String storeName) {
+        var unused = tableDepth.recordLookup(storeName, null, 0);
+    }
+
     /**
      * Ends an untimed record's call if its stage record will make a handler of depth 0 due. A stage keeps the order of
      * emission, so that handler's records would otherwise be late ({@code journal/depth-0-handlers.md}).

@@ -221,9 +221,7 @@ final class StageOrder {
             }
         }
         List<InputQueue> queues = (depth == 0
-                        ? Stream.concat(
-                                streamSources(0),
-                                tableDepth.listTables().stream().filter(table -> tableDepth.staysAtDepth0()))
+                        ? Stream.concat(streamSources(0), tableDepth.listTables().stream())
                         : stages.stream())
                 .map(InputRunner::getQueue)
                 .toList();

@@ -44,9 +44,10 @@ final class TableDepth {
         return isPinned || sharedStores.areTablesAtDepth0();
     }
 
-    /** Returns whether the tables stay at depth 0 for the rest of this execution. */
-    boolean staysAtDepth0() {
-        return isPinned || sharedStores.hasSharedStore();
+    /** Returns whether {@code topic} is a table that now waits with the stages. */
+    boolean isTableAtDepth1(String topic) {
+        return !isAtDepth0()
+                && tables.stream().anyMatch(table -> table.getTopic().equals(topic));
     }
 
     /** Returns whether the lookup changes {@link #isAtDepth0}. {@code input} is null outside a record's call. */

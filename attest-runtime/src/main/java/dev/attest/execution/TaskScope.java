@@ -31,6 +31,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ final class TaskScope implements TaskContext {
     private boolean isRemovalApplied;
     private @Nullable InputChecks currentInput;
     private @Nullable SourceCalls sourceCalls;
+    private @Nullable Set<String> handlerLookups;
     private @Nullable StageDepths stageDepths;
     private @Nullable Request<Long> brokerTimeRequest;
     private @Nullable PendingAnswerException brokerTimeWait;
@@ -215,8 +217,22 @@ final class TaskScope implements TaskContext {
     }
 
     private void recordLookup(StoreSpec store) {
-        if (sourceCalls != null) {
+        if (handlerLookups != null) {
+            handlerLookups.add(store.name());
+        } else if (sourceCalls != null) {
             sourceCalls.recordLookup(store.name(), currentInput);
+        }
+    }
+
+    /** While {@code storeNames} is not null, it collects the lookups of a handler's factory, whose depth is unknown. */
+    void setHandlerLookups(@Nullable Set<String> storeNames) {
+        handlerLookups = storeNames;
+    }
+
+    /** Records that a handler of depth 0 uses {@code storeNames}. */
+    void recordHandlerLookups(Set<String> storeNames) {
+        if (sourceCalls != null) {
+            storeNames.forEach(sourceCalls::recordHandlerLookup);
         }
     }
 

@@ -199,6 +199,11 @@ public final class TaskTime {
             return isOwn() && transaction != null ? Math.max(ownTimeMs, getCallTimeMs()) : getTimeMs();
         }
 
+        /** Like {@link #getReadTimeMs}, for a {@link VersionedTable}, which an untimed record reads as of its timestamp. */
+        long getVersionReadTimeMs() {
+            return Math.max(getReadTimeMs(), getUntimedTimestampMs());
+        }
+
         TimeBounds getReplayBounds() {
             return replayedInput == null ? TimeBounds.NONE : replayedInput.getReplayBounds();
         }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of a merged source, an independent source, its timers and the stage that they feed. */
 class StageSourceDepthTest {
@@ -72,6 +73,122 @@ class StageSourceDepthTest {
 
             assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("row" + run);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void prioritySourceJoinsADeclaredTable(boolean isLookupInFactory) {
+        TestDriver driver = new TestDriver(createBuilder(TableKind.DECLARED)
+                .addInput(Fixtures.createTopic("untimed"), InputMode.UNTIMED, Processors.forward(STAGE))
+                .addInput(INPUT, InputMode.PRIORITY, task -> {
+                    var table = isLookupInFactory ? task.getKeyValueStore(TABLE) : null;
+                    return new Processor<String, String>() {
+                        @Override
+                        public void process(InputRecord<String, String> record) {
+                            task.getOutput(STAGE)
+                                    .emit("key", (table == null ? task.getKeyValueStore(TABLE) : table).get("key"));
+                        }
+
+                        @Override
+                        public boolean hasPriority() {
+                            return false;
+                        }
+                    };
+                })
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build());
+        for (int run = 1; run <= 2; run++) {
+            driver.crashAndRecover();
+            driver.send(ROWS, "key", "row" + run, run * 10L);
+            driver.send(INPUT, "key", "", run * 10L + 1);
+
+            assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("row" + run);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UNTIMED,0,false", "UNTIMED,0,true", "UNTIMED,1,false", "UNTIMED,1,true",
+        "UNMERGED,0,false", "UNMERGED,0,true", "UNMERGED,1,false", "UNMERGED,1,true"
+    })
+    void timerOfASourceJoinsADeclaredTable(InputMode mode, int partition, boolean isRestarted) {
+        TestDriver driver = new TestDriver(buildTimerJoin(mode), 2);
+        driver.sendToPartition(INPUT, 0, "key", "timer", 1);
+        if (isRestarted) {
+            driver.processInput();
+            driver.crashAndRecover();
+        }
+        driver.sendToPartition(ROWS, 0, "key", "earlier", 4_000);
+        driver.sendToPartition(ROWS, 0, "key", "current", 5_000);
+        driver.sendToPartition(ROWS, 0, "key", "later", 15_000);
+        driver.sendToPartition(INPUT, partition, "key", "direct", 120_000);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("current");
+    }
+
+    @Test
+    void timerOfASourceWaitsForTheFirstRowAfterAStart() {
+        Deployment deployment =
+                new Deployment(1, "input", "rows", "output", STAGE.resolveName(TestDriver.APPLICATION_ID));
+        ProducerRecord<byte[], byte[]> timer = createRecord("input", "timer", 1);
+        deployment.cluster.append(timer);
+        deployment.deploy(buildTimerJoin(InputMode.UNTIMED), 0);
+        SimulatedTransaction transaction = deployment.cluster.beginTransaction();
+        transaction.append(createRecord("rows", "current", 5_000));
+        deployment.cluster.append(new ProducerRecord<>(
+                "input", (timer.partition() + 1) % Deployment.TASK_COUNT, 20_000L, null, "direct".getBytes(UTF_8)));
+        deployment.settle();
+        transaction.commit();
+        deployment.settle();
+
+        assertThat(deployment.readValues("output", timer.partition())).containsExactly("current");
+    }
+
+    /** The value {@code timer} schedules a timer for 10,000 ms, whose handler emits the table's row. */
+    private static Application buildTimerJoin(InputMode mode) {
+        return Application.builder()
+                .addStore(TABLE)
+                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                .addTimers(TIMERS, task -> {
+                    var table = task.getKeyValueStore(TABLE);
+                    return (key, timeMs) -> task.getOutput(OUTPUT).emit(key, String.valueOf(table.get(key)));
+                })
+                .addInput(ROWS, InputMode.MERGED, TableKind.DECLARED.createFactory())
+                .addInput(INPUT, mode, task -> record -> {
+                    if (record.requireValue().equals("timer")) {
+                        task.getTimers(TIMERS).schedule("key", 10_000);
+                    } else {
+                        task.getOutput(STAGE).emit("key", "");
+                    }
+                })
+                .addRepartition(STAGE, task -> record -> {})
+                .build();
+    }
+
+    @Test
+    void untimedSourceJoinsNoRowThatHasExpiredAtItsTimestamp() {
+        var table = TABLE.withTimeToLive(Duration.ofSeconds(10));
+        TestDriver driver = new TestDriver(createBuilder()
+                .addStore(table)
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(table))
+                .addInput(
+                        INPUT,
+                        InputMode.UNTIMED,
+                        task -> record -> task.getOutput(STAGE)
+                                .emit(
+                                        "key",
+                                        task.getKeyValueStore(table).get("key") + "/"
+                                                + task.getKeyValueStore(table)
+                                                        .scan(null, null)
+                                                        .toList()
+                                                        .size()))
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build());
+        driver.send(ROWS, "key", "row", 1_000);
+        driver.send(INPUT, "key", "", 11_000);
+        driver.send(INPUT, "key", "", 11_001);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("row/1", "null/0");
     }
 
     @Test

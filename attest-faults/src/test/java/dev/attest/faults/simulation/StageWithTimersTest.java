@@ -172,6 +172,41 @@ class StageWithTimersTest {
                 .containsExactly("row", "joined null");
     }
 
+    @Test
+    @KnownBug("row that the timer reads")
+    void firstHandlerCallThatLooksUpADeclaredTableFindsItsRows() {
+        TestDriver driver = new TestDriver(Application.builder()
+                .addStore(TABLE)
+                .addOutput(OUTPUT)
+                .addInput(
+                        ROWS,
+                        InputMode.MERGED,
+                        Processors.declareTable(
+                                task -> record -> task.getKeyValueStore(TABLE).put("key", record.getValue())))
+                .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
+                    task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000);
+                    task.getOutput(STAGE).emit("key", "");
+                })
+                .addRepartition(STAGE, task -> record -> {})
+                .addTimers(
+                        TIMERS,
+                        task -> (key, timeMs) -> task.getOutput(OUTPUT)
+                                .emit(
+                                        key,
+                                        String.valueOf(
+                                                task.getKeyValueStore(TABLE).get(key))))
+                .build());
+        driver.send(INPUT, "key", "", 1);
+        driver.send(ROWS, "key", "row", 5_000);
+        driver.send(INPUT, "key", "", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getValue)
+                .hasSize(1)
+                .as("row that the timer reads")
+                .containsExactly("row");
+    }
+
     /** The stage schedules a timer for its record of time 0. Its records and the timer go to {@code target} with one key. */
     private static ApplicationBuilder createTimerBuilder(Topic<String, String> target) {
         return Application.builder()
