@@ -80,7 +80,10 @@ public final class MoveInput {
         definition.topics().keySet().stream().filter(definition::isInput).forEach(topic -> {
             TopicPartition input = new TopicPartition(topic, table.partition());
             long offset = Math.max(0, StageOffsets.getProcessedOffset(progress, topic));
-            if (!input.equals(table) && InputProbe.getOffsets(log, input).end() > offset) {
+            // A table's processor seldom reads rows. If it can, the task halts before a call that is due too early.
+            boolean isTable =
+                    input.equals(table) || progress.attributes().containsKey(TableFreshness.ATTRIBUTE_PREFIX + topic);
+            if (!isTable && InputProbe.getOffsets(log, input).end() > offset) {
                 throw new IllegalStateException("the unprocessed records of " + input + " can need rows of " + table
                         + " that compaction has removed. Pass --skip-results to process them without those rows");
             }

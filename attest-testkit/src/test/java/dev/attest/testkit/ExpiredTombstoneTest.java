@@ -333,6 +333,29 @@ class ExpiredTombstoneTest {
     }
 
     @Test
+    void backlogOfASecondTableTopicNeedsNoSkippedResults() {
+        haltAtOverwrittenRow(JOIN);
+        deployment.sendToAll("more-rows", "3", 5);
+        acceptGaps(ResultPolicy.EXACT);
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(joinRecord()).containsExactly("[kept=2, key-0=3, new=2]");
+    }
+
+    @Test
+    void backlogOfADeclaredTableJoinsNoPartialTable() {
+        haltAtOverwrittenRow(createTableBuilder()
+                .addInput(INPUT, Processors.declareTable(task -> record -> emitRows(task)))
+                .build());
+        deployment.sendToAll("input", "", 1);
+        acceptGaps(ResultPolicy.EXACT);
+        deployment.scheduler.runFor(60_000);
+
+        assertThat(deployment.readValues("output", 0)).isEmpty();
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("input-0", "--skip-results");
+    }
+
+    @Test
     void recordThatFollowsTheCatchUpCausesNoHalt() {
         haltAtOverwrittenRow(JOIN);
         moveInput(ResultPolicy.EXACT);
