@@ -3,14 +3,19 @@ package dev.attest.cli;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.KafkaScope;
-import dev.attest.harness.cluster.ClusterAdmin;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,6 +25,7 @@ public final class ConnectionOptions {
     private static final String APPLICATION_ID = "--application-id";
     private static final String CONFIG = "--config";
     private static final int CONNECT_TIMEOUT_MS = 15_000;
+    private static final int CONNECT_ATTEMPT_INTERVAL_MS = 1_000;
 
     @Option(
             names = BOOTSTRAP_SERVER,
@@ -85,19 +91,41 @@ public final class ConnectionOptions {
         return createConfig();
     }
 
-    /** Returns a client that has reached a broker. */
+    /**
+     * Returns a client that has reached a broker. A client waits for its whole request timeout if the broker that it
+     * selects is silent, so further clients are started until one has an answer.
+     */
     public Admin connectAdmin() {
-        Admin admin = Admin.create(getClientProperties(KafkaScope.ADMIN));
+        Map<String, Object> properties = getClientProperties(KafkaScope.ADMIN);
+        List<Admin> clients = new ArrayList<>();
+        CompletableFuture<Admin> first = new CompletableFuture<>();
         try {
-            ClusterAdmin.getResult(admin.describeCluster(new DescribeClusterOptions().timeoutMs(CONNECT_TIMEOUT_MS))
-                    .clusterId());
-            return admin;
-        } catch (KafkaException e) {
-            admin.close();
+            while (!first.isDone()) {
+                Admin client = Admin.create(properties);
+                clients.add(client);
+                var unused = client.describeCluster(new DescribeClusterOptions().timeoutMs(CONNECT_TIMEOUT_MS))
+                        .clusterId()
+                        .whenComplete((clusterId, failure) -> {
+                            if (failure == null) {
+                                first.complete(client);
+                            } else {
+                                first.completeExceptionally(failure);
+                            }
+                        });
+                first.copy()
+                        .completeOnTimeout(client, CONNECT_ATTEMPT_INTERVAL_MS, TimeUnit.MILLISECONDS)
+                        .join();
+            }
+            clients.remove(first.join());
+            return first.join();
+        } catch (CompletionException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             throw new ConfigurationException(
                     "cannot connect to " + getBootstrapServers() + "; check the address and the security settings: "
-                            + e.getMessage(),
-                    e);
+                            + cause.getMessage(),
+                    cause);
+        } finally {
+            clients.forEach(client -> client.close(Duration.ZERO));
         }
     }
 

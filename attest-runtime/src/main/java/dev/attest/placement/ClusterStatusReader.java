@@ -1,5 +1,6 @@
 package dev.attest.placement;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlState;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Cursor;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +82,17 @@ public final class ClusterStatusReader {
             // Placements should be as recent as the reports.
             readControl(cursor);
         }
-        return Optional.of(createStatus(changelog.leaders()));
+        return Optional.of(createStatus(
+                changelog.leaders().stream().limit(getMaxTaskCount()).toList()));
+    }
+
+    /** Partitions that were added to the changelog after its count was pinned have no task. */
+    private int getMaxTaskCount() {
+        return control.getIdentities().stream()
+                .flatMap(identity -> Stream.ofNullable(identity.topics().get(topics.getChangelog())))
+                .mapToInt(ControlRecord.PinnedTopic::partitionCount)
+                .max()
+                .orElse(Integer.MAX_VALUE);
     }
 
     private Cursor openCursor(LogReader reader, TopicPartition partition, long offset) {

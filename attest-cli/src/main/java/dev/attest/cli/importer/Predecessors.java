@@ -16,6 +16,7 @@ import dev.attest.store.StoreException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +57,8 @@ final class Predecessors {
         this.input = input;
         this.reader = reader;
         this.tasks = tasks;
-        topicNames = ClusterAdmin.getResult(input.admin().listTopics().names());
+        topicNames =
+                new HashSet<>(ClusterAdmin.getResult(input.admin().listTopics().names()));
         ApplicationMetadata own = tasks.readMetadata();
         String outputTopic = own.findOutputTopic().orElseThrow();
         String inputId = input.description().topicId().toString();
@@ -64,7 +67,14 @@ final class Predecessors {
         restore.findSourceApplication(inputId, own.describeOutput()).ifPresent(writerIds::add);
         streamApplicationIds(topicNames)
                 .filter(id -> !id.equals(tasks.applicationId()) && !id.equals(groupId) && !isExported(id))
-                .forEach(id -> inspectApplication(id, own, outputTopic));
+                .toList()
+                .forEach(id -> {
+                    try {
+                        inspectApplication(id, own, outputTopic);
+                    } catch (RuntimeException e) {
+                        rethrowUnlessDeleted(e, id, input.admin(), topicNames);
+                    }
+                });
         addDeletedSuccessor();
         isForeignGroup = groupId != null && !isExported(groupId) && !isApplication(groupId, topicNames);
         if (groupId != null && !isForeignGroup) {
@@ -91,6 +101,14 @@ final class Predecessors {
     static boolean isApplication(String groupId, Set<String> topicNames) {
         return topicNames.contains(Payments.IMPORTS.resolveName(groupId))
                 && Topics.createInternal(groupId).listAll().stream().anyMatch(topicNames::contains);
+    }
+
+    /** Throws {@code failure} unless application {@code id} has been reset. Removes deleted topics from {@code topicNames}. */
+    static void rethrowUnlessDeleted(RuntimeException failure, String id, Admin admin, Set<String> topicNames) {
+        topicNames.retainAll(ClusterAdmin.getResult(admin.listTopics().names()));
+        if (isApplication(id, topicNames)) {
+            throw failure;
+        }
     }
 
     boolean isExported(String applicationId) {

@@ -13,6 +13,7 @@ import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -38,26 +39,33 @@ public final class Successors {
         try (Admin admin = connection.connectAdmin();
                 RangeReader reader = new RangeReader(connection);
                 Log log = KafkaLog.connect(connection.createConfig(), applicationId)) {
-            Set<String> topicNames = ClusterAdmin.getResult(admin.listTopics().names());
+            Set<String> topicNames =
+                    new HashSet<>(ClusterAdmin.getResult(admin.listTopics().names()));
             return new Successors(connection, reader, log, topicNames)
-                    .findSuccessor(applicationId)
+                    .findSuccessor(applicationId, admin)
                     .map(id -> "application " + id + " has replaced " + applicationId
                             + " or begun its cut-over, so both would write each result. To go back, restore a backup of "
                             + id + "; if it has written no result, remove it with 'attest reset'");
         }
     }
 
-    private Optional<String> findSuccessor(String applicationId) {
+    private Optional<String> findSuccessor(String applicationId, Admin admin) {
         if (!isApplication(applicationId)) {
             return Optional.empty();
         }
         ApplicationMetadata own = readMetadata(applicationId);
         String recordedId =
                 ImportHistory.readHistory(reader, applicationId).findSuccessor().orElse("");
-        return Predecessors.streamApplicationIds(topicNames)
-                .filter(id -> !id.equals(applicationId) && isApplication(id))
-                .filter(id -> isSuccessor(id, own, id.equals(recordedId)))
-                .findFirst();
+        for (String id : Predecessors.streamApplicationIds(topicNames).toList()) {
+            try {
+                if (!id.equals(applicationId) && isApplication(id) && isSuccessor(id, own, id.equals(recordedId))) {
+                    return Optional.of(id);
+                }
+            } catch (RuntimeException e) {
+                Predecessors.rethrowUnlessDeleted(e, id, admin, topicNames);
+            }
+        }
+        return Optional.empty();
     }
 
     /** The record of a successor can be lost, or name an ID that is used again, so the topics decide. */
