@@ -118,7 +118,8 @@ public final class ApplicationProgram implements Program {
     @Override
     public List<StoreDefinition> listInternalStores(FeatureLevel level, InputProgress progress) {
         boolean isOrdered = progress.attributes().containsKey(StreamClocks.ATTRIBUTE_NAME)
-                || (level.isAtLeast(FeatureLevel.LEVEL_3) && StageOrder.usesTime(application));
+                || (level.isAtLeast(FeatureLevel.LEVEL_3)
+                        && (StageOrder.usesTime(application) || VersionedTable.hasMergedTable(application)));
         return isOrdered && StageOrder.isSupported(application) ? List.of(StageBuffer.DEFINITION) : List.of();
     }
 

@@ -41,7 +41,8 @@ final class SourceOrder {
         InputQueue queue = other.getQueue();
         if (queue.fill()) {
             long otherTimeMs = other.getChecks().getMergeTimeMs();
-            return otherTimeMs < source.getChecks().getMergeTimeMs()
+            long timeMs = source.getChecks().getMergeTimeMs();
+            return (otherTimeMs < timeMs || (otherTimeMs == timeMs && timeMs >= 0 && precedesOnTie(other, source)))
                     && (source.getMode() != InputMode.PRIORITY || !hasGatedRecord(otherTimeMs));
         }
         if (!queue.hasReached(0)) {
@@ -53,6 +54,12 @@ final class SourceOrder {
                 absent -> new CoveringRequest<>(
                         source.getQueue(), "the end of topic " + other.getTopic(), () -> queue.requestEndOffset(null)));
         return !queue.hasReached(endOffset.requireAnswer());
+    }
+
+    /** Merged inputs go first, because a call reads the rows of its own time. This agrees with each {@link MergeGroup}. */
+    private static boolean precedesOnTie(InputRunner<?, ?> first, InputRunner<?, ?> second) {
+        boolean isFirstMerged = first.getMode() == InputMode.MERGED;
+        return isFirstMerged == (second.getMode() == InputMode.MERGED) ? first.isDeclaredBefore(second) : isFirstMerged;
     }
 
     /** Returns whether a record up to {@code timeMs} can be waiting for a priority input. All later ones wait for it. */

@@ -1,5 +1,7 @@
 package dev.attest.execution;
 
+import dev.attest.api.Application;
+import dev.attest.api.InputMode;
 import dev.attest.execution.RowVersions.Version;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
@@ -27,6 +29,11 @@ final class VersionedTable implements KeyValueBuffer {
         this.versions = versions;
         this.inputs = inputs;
         time = scope.getTime();
+    }
+
+    static boolean hasMergedTable(Application application) {
+        return application.inputs().stream()
+                .anyMatch(input -> input.mode() == InputMode.MERGED && input.findMaterializedStore() != null);
     }
 
     @Override
