@@ -14,7 +14,7 @@ public interface CommittedState {
      */
     SortedMap<String, Long> getInputOffsets();
 
-    /** Returns the stream time of the commit, by which entries are expired. */
+    /** Returns the stream time of the commit, by which entries are expired. The stores of a repartition stage can be behind it. */
     long getStreamTimeMs();
 
     /** Returns the committed entries of a key-value store. */

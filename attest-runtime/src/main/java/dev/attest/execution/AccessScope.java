@@ -11,6 +11,7 @@ final class AccessScope {
     private @Nullable Thread owner;
 
     private final CallRevocation revocation = new CallRevocation();
+    private @Nullable Runnable useListener;
     private long callIndex;
     private volatile boolean isOverdue;
 
@@ -64,9 +65,21 @@ final class AccessScope {
         }
     }
 
+    void setUseListener(@Nullable Runnable listener) {
+        useListener = listener;
+    }
+
+    /** Like {@link #checkAccess}, before user code uses a store or an output. */
+    void beginUse() {
+        checkAccess();
+        if (useListener != null) {
+            useListener.run();
+        }
+    }
+
     /** Returns a check that passes only on this thread and until the current call ends. */
     Runnable createCallCheck() {
-        checkAccess();
+        beginUse();
         long expectedIndex = callIndex;
         return () -> {
             checkAccess();

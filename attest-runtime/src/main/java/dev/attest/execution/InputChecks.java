@@ -17,6 +17,7 @@ final class InputChecks {
     private final LogQueries queries;
     private final CoveringRequest<Long> brokerTime;
     private final TimeJumpCheck jumps;
+    private final TrialCall trialCall;
     private final CoveringRequest<Boolean> partitionCount;
     private final CoveringRequest<Boolean> settings;
     private final @Nullable ResizeGate resizeGate;
@@ -39,6 +40,7 @@ final class InputChecks {
         inputId = binding.mode() == InputMode.MERGED ? 0 : topic.hashCode();
         queries = context.queries();
         jumps = new TimeJumpCheck(time, queries, context.clock());
+        trialCall = new TrialCall(queue, context.wakeup());
         brokerTime = new CoveringRequest<>(queue, "the brokers' clock", queries::requestBrokerTimeMs);
         partitionCount = new CoveringRequest<>(
                 queue,
@@ -113,6 +115,10 @@ final class InputChecks {
             brokerTime.discardAnswer();
             throw jumps.createWait(timestampMs);
         }
+    }
+
+    TrialCall getTrialCall() {
+        return trialCall;
     }
 
     /** Returns a number that is equal for the inputs whose records have a defined order. */

@@ -34,6 +34,15 @@ final class SourceCalls {
     /** Returns the units of work of {@code action}, or 1 if the first record of {@code source} must be repeated. */
     long processRecord(InputRunner<?, ?> source, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> action) {
         scheduler = dueWork;
+        TrialCall trial = source.getChecks().getTrialCall();
+        if (trial.isRequested()) {
+            // The prefetch of a later record would count as a use.
+            source.resetGroupSize();
+            scope.getAccess().setUseListener(() -> {
+                trial.markDiscarded();
+                throw scope.getTransaction().interruptCall(repetition);
+            });
+        }
         try {
             return action.applyAsLong(source);
         } catch (PendingAnswerException e) {
@@ -44,6 +53,7 @@ final class SourceCalls {
             return 1;
         } finally {
             scheduler = null;
+            scope.getAccess().setUseListener(null);
         }
     }
 

@@ -13,6 +13,9 @@ import java.util.Set;
 final class SourceOrder {
     private record SourcePair(InputRunner<?, ?> source, InputRunner<?, ?> other) {}
 
+    /** The lead above which a record gets a {@link TrialCall}. Limits the discarded calls to one per second of timestamps. */
+    private static final long TRIAL_LEAD_MS = 1_000;
+
     private final SourceLimits limits;
     private final Map<SourcePair, CoveringRequest<Long>> endOffsets = new HashMap<>();
 
@@ -26,11 +29,11 @@ final class SourceOrder {
     /** Returns whether no record of {@code otherGroup} must precede the first record of {@code source}. */
     boolean admitFirstRecord(InputRunner<?, ?> source, MergeGroup otherGroup) {
         awaitedGroups.add(otherGroup);
-        if (otherGroup.isReplayActive()) {
+        if (otherGroup.isReplayActive() || source.getChecks().getTrialCall().isRequested()) {
             return true;
         }
         for (InputRunner<?, ?> other : otherGroup.listInputs()) {
-            if (!limits.isReached(other) && mustWait(source, other)) {
+            if (!limits.isReached(other) && (mustWait(source, other) || requestTrialCall(source, other, otherGroup))) {
                 return false;
             }
         }
@@ -54,6 +57,23 @@ final class SourceOrder {
                 absent -> new CoveringRequest<>(
                         source.getQueue(), "the end of topic " + other.getTopic(), () -> queue.requestEndOffset(null)));
         return !queue.hasReached(endOffset.requireAnswer());
+    }
+
+    /**
+     * Returns whether {@code source} waits for a trial call of {@code other}, whose first record can precede earlier timestamps.
+     * A {@link VersionedTable} may overtake those.
+     */
+    private static boolean requestTrialCall(InputRunner<?, ?> source, InputRunner<?, ?> other, MergeGroup otherGroup) {
+        if (other.getMode() != InputMode.UNTIMED
+                || other.getQueue().isEmpty()
+                || source.getBinding().findMaterializedStore() != null) {
+            return false;
+        }
+        long timeMs = source.getChecks().getMergeTimeMs();
+        return timeMs >= 0
+                && other.getChecks().getMergeTimeMs() > timeMs + TRIAL_LEAD_MS
+                && otherGroup.selectInput() != null
+                && other.getChecks().getTrialCall().requestCall();
     }
 
     /** Merged inputs go first, because a call reads the rows of its own time. This agrees with each {@link MergeGroup}. */

@@ -52,6 +52,7 @@ final class StagedOutputs extends RecordTransaction.Participant {
             }
 
             private void serializeRecord(@Nullable K key, @Nullable V value, long timestampMs, Headers headers) {
+                transaction.getAccess().beginUse();
                 byte[] keyBytes = keySerializer.serialize(destination.getTopic(), headers, key);
                 // The two serializers can share an array.
                 keyBytes = keyBytes == null ? null : keyBytes.clone();

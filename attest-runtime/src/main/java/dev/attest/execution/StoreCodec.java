@@ -19,7 +19,7 @@ final class StoreCodec<T> {
     }
 
     byte[] encode(T object) {
-        access.checkAccess();
+        access.beginUse();
         byte[] bytes = serializer.serialize(topic, object);
         if (bytes == null) {
             throw new NullPointerException("a key, member or value of store " + topic + " is null after serialization");

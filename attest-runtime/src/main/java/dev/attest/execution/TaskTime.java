@@ -21,6 +21,7 @@ public final class TaskTime {
     private final SortedMap<String, StoreTime> storeTimes = new TreeMap<>();
     private final @Nullable RecordTransaction transaction;
     private final StreamClocks clocks;
+    private final QueryTimes queryTimes;
     private boolean isRecordUntimed;
     private long untimedTimestampMs;
     private long minWriteTimeMs;
@@ -39,6 +40,7 @@ public final class TaskTime {
     TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
         this.transaction = transaction;
         clocks = new StreamClocks(progress.streamTimeMs());
+        queryTimes = new QueryTimes(progress);
         String pending = progress.attributes().getOrDefault(PENDING_ATTRIBUTE_NAME, "");
         if (pending.startsWith(PENDING_VALUE_PREFIX)) {
             pendingTimeMs = Long.parseLong(pending.substring(PENDING_VALUE_PREFIX.length()));
@@ -68,6 +70,7 @@ public final class TaskTime {
     /** Gives each depth of a {@link StageOrder} its own stream time. */
     void addDepths(int maxDepth, InputProgress progress) {
         clocks.addDepths(maxDepth, progress);
+        queryTimes.setMaxDepth(maxDepth);
         pendingTimeMs = 0;
     }
 
@@ -149,11 +152,12 @@ public final class TaskTime {
     }
 
     StoreTime getStoreTime(String storeName) {
-        return storeTimes.computeIfAbsent(storeName, absent -> new StoreTime());
+        return storeTimes.computeIfAbsent(storeName, StoreTime::new);
     }
 
     void saveAttributes(Map<String, String> attributes) {
         clocks.saveAttribute(attributes);
+        queryTimes.saveAttribute(clocks, attributes);
         long latestMs = Math.max(pendingTimeMs, clocks.getTimeMs(0));
         if (latestMs > getStreamTimeMs()) {
             attributes.put(PENDING_ATTRIBUTE_NAME, PENDING_VALUE_PREFIX + latestMs);
@@ -173,15 +177,25 @@ public final class TaskTime {
      * advance its time.
      */
     final class StoreTime extends RecordTransaction.Participant {
+        private final String storeName;
         private long ownTimeMs = NONE;
         private long previousTimeMs;
+
+        private StoreTime(String storeName) {
+            this.storeName = storeName;
+        }
 
         boolean isOwn() {
             return ownTimeMs != NONE;
         }
 
         long getTimeMs() {
-            return isOwn() ? ownTimeMs : getVisibleTimeMs();
+            if (isOwn()) {
+                return ownTimeMs;
+            }
+            return transaction == null && queryTimes.hasDepths()
+                    ? Math.max(getStreamTimeMs(), queryTimes.getTimeMs(storeName))
+                    : getVisibleTimeMs();
         }
 
         /** Returns the time by which an expired entry is invisible at every depth. */
@@ -217,6 +231,9 @@ public final class TaskTime {
         void beginWrite(boolean isEmpty) {
             if (startsOwnTime()) {
                 ownTimeCheck.run();
+            }
+            if (clocks.getMaxDepth() > 0) {
+                queryTimes.recordWrite(storeName, clocks.getDepth());
             }
             if ((isRecordUntimed || isOwn()) && getCallTimeMs() > ownTimeMs) {
                 Objects.requireNonNull(transaction, "committed state is read-only")

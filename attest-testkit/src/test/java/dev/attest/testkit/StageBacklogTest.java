@@ -13,15 +13,21 @@ import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.execution.ApplicationProgram;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job with a repartition stage gives the same results for a backlog as for input that it processes at once. */
 class StageBacklogTest {
@@ -63,6 +69,123 @@ class StageBacklogTest {
         sendRowsAndEvents(driver, 0);
 
         assertThat(readValues(driver)).isEqualTo(listJoinedValues());
+    }
+
+    @Test
+    void queryReadsEachStoreAsOfTheDepthThatWritesIt() {
+        KeyValueSpec<String, String> sourceStore = createExpiringStore("source");
+        KeyValueSpec<String, String> stageStore = createExpiringStore("stage");
+        Application application = Application.builder()
+                .addStore(sourceStore)
+                .addStore(stageStore)
+                .addStore(SEEN)
+                .addInput(INPUT, InputMode.MERGED, task -> record -> {
+                    task.getKeyValueStore(sourceStore).put(record.requireValue(), "present");
+                    task.getOutput(STAGE).emit(null, record.getValue());
+                })
+                .addRepartition(STAGE, task -> record -> {
+                    task.getKeyValueStore(stageStore).put("session", "present");
+                    task.getWindowedSet(SEEN).add("session", record.requireValue());
+                })
+                .build();
+        ApplicationProgram program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
+        Deployment deployment = new Deployment(1, "input", STAGE.resolveName(TestDriver.APPLICATION_ID));
+        Supplier<String> readEntries = () -> {
+            var result = deployment
+                    .getWorker(0)
+                    .readCommitted(
+                            0,
+                            (reader, commit) -> program.readCommittedState(
+                                    reader,
+                                    commit,
+                                    state -> state.getKeyValueStore(sourceStore).get("first") + " "
+                                            + state.getKeyValueStore(stageStore).get("session") + " "
+                                            + state.containsMember(SEEN, "session", "first")));
+            deployment.settle();
+            return result.getNow("no answer");
+        };
+        long startMs = deployment.scheduler.getEpochMs();
+        deployment.sendToAll("input", "first", startMs);
+        deployment.deploy(application, 0);
+        var lagging = deployment.cluster.getPartition(new TopicPartition("input", 1));
+        deployment.killWorker(0);
+        deployment.sendToAll("input", "second", startMs + 8_000);
+        deployment.sendToAll("input", "third", startMs + 16_000);
+        lagging.beginOutage();
+
+        for (int restart = 0; restart < 2; restart++) {
+            deployment.deploy(application, 0);
+            assertThat(readEntries.get()).isEqualTo("null present true");
+        }
+        lagging.endOutage();
+        deployment.settle();
+        assertThat(readEntries.get()).isEqualTo("null present false");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "malformed"})
+    void discardedRecordsWithLaterTimestampsMakeNoOtherRecordLate(String outlier) {
+        WindowSpec<String, Long> counts = createWindows("counts", 5);
+        TestDriver driver = new TestDriver(createBuilder()
+                .setDeadLetterTopic("dead-letters")
+                .addInput(ROWS, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
+                    if (Long.parseLong(record.requireValue()) > 0) {
+                        task.getOutput(STAGE).emit(record.getKey(), record.getValue());
+                    }
+                })
+                .addRepartition(STAGE, countRecords(counts))
+                .addWindows(
+                        counts,
+                        task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()))
+                .build());
+
+        for (int second = 0; second < 36; second++) {
+            if (second == 6) {
+                driver.send(INPUT, "key", outlier, 120_000);
+                driver.send(INPUT, "key", outlier, 121_000);
+            }
+            driver.send(INPUT, "key", "1", second * 1_000L + 100);
+            driver.send(ROWS, "key", "1", second * 1_000L + 200);
+        }
+
+        assertThat(readValues(driver)).containsExactly("20", "20", "20");
+    }
+
+    @Test
+    void recordThatUsesAStoreOrAnOutputFollowsTheEarlierRecordsOfOtherSources() {
+        TestDriver driver = new TestDriver(createBuilder()
+                .addStore(SEEN)
+                .addInput(
+                        ROWS,
+                        InputMode.UNTIMED,
+                        task -> record -> task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))
+                .addInput(INPUT, InputMode.UNTIMED, joinTable(OUTPUT))
+                .addInput(Fixtures.createTopic("last"), InputMode.UNTIMED, Processors.forward(OUTPUT))
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build());
+
+        driver.send(ROWS, "key", "old", 0);
+        driver.send(INPUT, "key", "first", 10_000);
+        driver.send(ROWS, "key", "new", 20_000);
+        driver.send(INPUT, "key", "second", 30_000);
+        driver.send(Fixtures.createTopic("last"), "key", "last", 40_000);
+
+        assertThat(readValues(driver)).containsExactly("first old", "second new", "last");
+    }
+
+    private static KeyValueSpec<String, String> createExpiringStore(String name) {
+        return KeyValueSpec.of(name, Serdes.String(), Serdes.String()).withTimeToLive(Duration.ofSeconds(10));
+    }
+
+    private static WindowSpec<String, Long> createWindows(String name, int graceSeconds) {
+        return WindowSpec.tumbling(
+                name, Serdes.String(), Serdes.Long(), Duration.ofSeconds(10), Duration.ofSeconds(graceSeconds));
+    }
+
+    private static Function<TaskContext, Processor<String, String>> countRecords(WindowSpec<String, Long> windows) {
+        return task -> record -> task.getWindowStore(windows)
+                .update(record.requireKey(), record.getTimestampMs(), () -> 0L, count -> count + 1);
     }
 
     private static ApplicationBuilder createBuilder() {

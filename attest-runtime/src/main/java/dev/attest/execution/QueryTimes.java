@@ -1,0 +1,78 @@
+package dev.attest.execution;
+
+import dev.attest.store.InputProgress;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The time as of which a query reads each store that expires, under a {@link StageOrder}: the stream time of the depth that
+ * writes the store. A lower depth can be ahead of the records that renew an entry.
+ */
+final class QueryTimes {
+    private static final class Store {
+        private long timeMs;
+        private int depth;
+
+        /** Whether a call of this execution has set {@link #depth}. */
+        private boolean isWritten;
+    }
+
+    private static final String ATTRIBUTE_NAME = "query-times";
+    private static final int FIRST_STORE_FIELD = 2;
+
+    private final SortedMap<String, Store> stores = new TreeMap<>();
+
+    /** The highest possible depth, or 0 without a {@link StageOrder}. */
+    private int maxDepth;
+
+    QueryTimes(InputProgress progress) {
+        String[] fields =
+                progress.attributes().getOrDefault(ATTRIBUTE_NAME, "1;0").split(";", -1);
+        maxDepth = Integer.parseInt(fields[1]);
+        for (int index = FIRST_STORE_FIELD; index < fields.length; index++) {
+            String[] parts = fields[index].split(",", -1);
+            Store store = new Store();
+            store.depth = Integer.parseInt(parts[1]);
+            store.timeMs = Long.parseLong(parts[2]);
+            stores.put(parts[0], store);
+        }
+    }
+
+    boolean hasDepths() {
+        return maxDepth > 0;
+    }
+
+    /** If a new version has changed {@code value}, each store has the highest depth until its next write. */
+    void setMaxDepth(int value) {
+        if (value != maxDepth) {
+            stores.values().forEach(store -> store.depth = value);
+        }
+        maxDepth = value;
+    }
+
+    void recordWrite(String storeName, int depth) {
+        Store store = stores.computeIfAbsent(storeName, absent -> new Store());
+        store.depth = store.isWritten ? Math.max(store.depth, depth) : depth;
+        store.isWritten = true;
+    }
+
+    /** Returns 0 if no call has written the store under a {@link StageOrder}. */
+    long getTimeMs(String storeName) {
+        Store store = stores.get(storeName);
+        return store == null ? 0 : store.timeMs;
+    }
+
+    void saveAttribute(StreamClocks clocks, Map<String, String> attributes) {
+        if (clocks.getMaxDepth() == 0) {
+            attributes.remove(ATTRIBUTE_NAME);
+            return;
+        }
+        StringBuilder value = new StringBuilder("1;" + maxDepth);
+        stores.forEach((name, store) -> {
+            store.timeMs = Math.max(store.timeMs, clocks.getTimeMs(store.depth));
+            value.append(";" + name + "," + store.depth + "," + store.timeMs);
+        });
+        attributes.put(ATTRIBUTE_NAME, value.toString());
+    }
+}
