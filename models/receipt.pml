@@ -8,7 +8,6 @@
  *
  * Assumptions:
  * - The group keeps the latest receipt (GROUP_LOSES_RECEIPT), and none arrives after its session's fence (DELAYED_RECEIPT).
- * - While an owner runs, no other writer's records take the offsets of a lost tail (REFILL_AFTER_LOSS).
  */
 #define MAX_TRANSACTIONS 5
 #define MAX_LOSSES 2
@@ -20,10 +19,19 @@ bool has_result[MAX_TRANSACTIONS + 1];    /* Likewise the result, which the outp
 byte last_offset, transaction_count, loss_count;
 
 byte receipt_transaction, receipt_offset, delayed_transaction, delayed_offset;
+byte predecessor_transaction, predecessor_offset;  /* The second record that the receipt names. */
+byte known_transaction, known_record_offset;       /* The owner's last commit, or else the receipt that it has checked. */
 byte result_count[MAX_TRANSACTIONS + 1];  /* By input record. */
 
 inline store_receipt() {
+#ifndef NO_PREDECESSOR
+  predecessor_transaction = known_transaction; predecessor_offset = known_record_offset;
+#endif
   receipt_transaction = transaction_count; receipt_offset = last_offset
+}
+
+inline replace_receipt(transaction, record_offset) {
+  receipt_transaction = transaction; receipt_offset = record_offset; predecessor_transaction = 0; predecessor_offset = 0
 }
 
 inline lose_tail() {
@@ -38,7 +46,8 @@ inline lose_tail() {
 #ifdef IGNORE_RECEIPT_TRANSACTION
 #define IS_RECEIPT_LOST (receipt_offset > last_offset)
 #else
-#define IS_RECEIPT_LOST (log_transaction[receipt_offset] != receipt_transaction)
+#define IS_RECEIPT_LOST (log_transaction[receipt_offset] != receipt_transaction || \
+  log_transaction[predecessor_offset] != predecessor_transaction)
 #endif
 
 active proctype run_owners() {
@@ -52,9 +61,13 @@ acquire:
     :: last_offset < receipt_offset && transaction_count < MAX_TRANSACTIONS ->
        transaction_count++; last_offset++; log_transaction[last_offset] = transaction_count
 #ifdef GROUP_LOSES_RECEIPT
-    :: receipt_offset > 0 -> receipt_transaction = 0; receipt_offset = 0
+    :: receipt_offset > 0 -> replace_receipt(0, 0)
 #endif
-    :: delayed_offset > 0 -> receipt_transaction = delayed_transaction; receipt_offset = delayed_offset; delayed_offset = 0
+#ifdef READ_BEFORE_FENCE
+    /* The previous owner has stored its last receipt after the read. */
+    :: predecessor_offset > 0 -> replace_receipt(predecessor_transaction, predecessor_offset)
+#endif
+    :: delayed_offset > 0 -> replace_receipt(delayed_transaction, delayed_offset); delayed_offset = 0
     :: break
     od;
     offset = last_offset;
@@ -62,7 +75,8 @@ acquire:
     is_repair = is_committed[offset] != has_result[offset];
     writes_commit = !is_repair || !is_committed[offset];
     writes_result = !is_repair || !has_result[offset];
-    input = log_input[offset] + !is_repair; offset = 0; known_offset = last_offset
+    input = log_input[offset] + !is_repair; offset = 0; known_offset = last_offset;
+    known_transaction = receipt_transaction; known_record_offset = receipt_offset
   }
   if
   :: !writes_result  /* Such a repair precedes the check, and leaves the receipt as it is. */
@@ -80,9 +94,7 @@ acquire:
 write:
   transaction_count < MAX_TRANSACTIONS;
   atomic { if :: lose_tail() :: skip fi }
-#ifdef REFILL_AFTER_LOSS
-  last_offset = known_offset;
-#endif
+  if :: last_offset = known_offset :: skip fi;  /* Another writer can fill the lost offsets. */
 #ifdef RECEIPT_BEFORE_APPEND
   receipt_transaction = transaction_count + 1; receipt_offset = last_offset + 1;
   if :: goto acquire :: skip fi;
@@ -91,9 +103,7 @@ write:
     transaction_count++; last_offset++;
     log_transaction[last_offset] = transaction_count; log_input[last_offset] = input
   }
-#ifndef NO_OFFSET_CHECK
   if :: writes_result && last_offset <= known_offset -> goto acquire :: else fi;
-#endif
   known_offset = last_offset;
   if
   :: goto acquire
@@ -120,7 +130,8 @@ write:
     assert(result_count[input] <= 1);  /* No result repeats. */
     if
     :: goto acquire
-    :: !is_repair && is_committed[last_offset] && has_result[last_offset] -> input++; goto write
+    :: !is_repair && is_committed[last_offset] && has_result[last_offset] ->
+       known_transaction = transaction_count; known_record_offset = last_offset; input++; goto write
     fi
   }
 done:

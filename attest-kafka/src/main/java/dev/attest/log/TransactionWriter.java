@@ -60,6 +60,9 @@ public interface TransactionWriter extends AutoCloseable {
         return -1;
     }
 
+    /** Returns the producer fields of the last successful commit's batches. */
+    TransactionId getLastTransactionId();
+
     /** Describes the last successful commit. */
     default Timings getLastTimings() {
         return Timings.ZERO;

@@ -10,7 +10,9 @@ import dev.attest.store.CommitHash;
 import dev.attest.store.CommitPoint;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
@@ -28,7 +30,8 @@ public final class LostCommitCheck {
     private final @Nullable CommitPoint last;
     private final ControlRecord.Baseline baseline;
     private final Map<TopicPartition, OrphanResultSearch> searches = new LinkedHashMap<>();
-    private @Nullable ReceiptCheck receiptCheck;
+    private @Nullable WriteReceipt receipt;
+    private List<ReceiptCheck> receiptChecks = List.of();
 
     /**
      * Creates the check of a changelog that ends with {@code last}.
@@ -60,15 +63,25 @@ public final class LostCommitCheck {
 
     /** Returns whether the comparison of the changelog with the task's {@link WriteReceipt} in {@code offsets} has ended. */
     public boolean pollReceipt(Map<TopicPartition, PublishedOffset> offsets, UUID changelogId) {
-        if (receiptCheck == null) {
-            receiptCheck = Optional.ofNullable(offsets.get(changelog.partition()))
+        if (receipt == null) {
+            receipt = Optional.ofNullable(offsets.get(changelog.partition()))
                     .flatMap(WriteReceipt::decodeOffset)
-                    .filter(receipt -> receipt.origin().changelogId().equals(changelogId)
-                            && receipt.origin().generation() >= baseline.generation())
-                    .map(receipt -> new ReceiptCheck(changelog, receipt))
+                    .filter(stored -> stored.origin().changelogId().equals(changelogId)
+                            && stored.origin().generation() >= baseline.generation())
                     .orElse(null);
+            if (receipt != null) {
+                receiptChecks = receipt.listAppends().stream()
+                        .map(append -> new ReceiptCheck(changelog, append))
+                        .toList();
+            }
         }
-        return receiptCheck == null || receiptCheck.poll();
+        return receiptChecks.stream().filter(ReceiptCheck::poll).count() == receiptChecks.size();
+    }
+
+    /** Returns the origin of the first receipt after the barrier. Requires that {@link #pollReceipt} has returned true. */
+    public WriteReceipt.Origin createReceiptOrigin(UUID changelogId, long barrierOffset) {
+        return new WriteReceipt.Origin(
+                changelogId, baseline.generation(), barrierOffset + 1, receipt == null ? null : receipt.getAppend());
     }
 
     /** Requires that {@link #pollReceipt} has returned true. */
@@ -77,8 +90,10 @@ public final class LostCommitCheck {
     }
 
     private Optional<String> findReceiptEvidence() {
-        return Optional.ofNullable(receiptCheck)
+        return receiptChecks.stream()
                 .map(ReceiptCheck::describeLoss)
+                .filter(Objects::nonNull)
+                .findFirst()
                 .map(loss -> changelog.partition() + " has lost " + loss + ", which the consumer group names. "
                         + describeLogEnd());
     }

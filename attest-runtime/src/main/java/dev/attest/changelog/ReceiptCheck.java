@@ -6,17 +6,17 @@ import dev.attest.log.WriteReceipt;
 import dev.attest.runtime.Request;
 import org.jspecify.annotations.Nullable;
 
-/** Finds whether a changelog still has the record of a {@link WriteReceipt}. */
+/** Finds whether a changelog still has one record of a {@link WriteReceipt}. */
 final class ReceiptCheck {
-    private final WriteReceipt receipt;
+    private final WriteReceipt.Append append;
     private final BatchScan batches;
     private final Request<Long> endOffset;
     private boolean hasEnded;
     private boolean isLost;
 
-    ReceiptCheck(ChangelogAccess changelog, WriteReceipt receipt) {
-        this.receipt = receipt;
-        batches = new BatchScan(changelog.log(), changelog.partition(), receipt.offset(), changelog.scheduling());
+    ReceiptCheck(ChangelogAccess changelog, WriteReceipt.Append append) {
+        this.append = append;
+        batches = new BatchScan(changelog.log(), changelog.partition(), append.offset(), changelog.scheduling());
         endOffset = new Request<>(
                 "find the end of " + changelog.partition(),
                 changelog.scheduling(),
@@ -27,7 +27,7 @@ final class ReceiptCheck {
     boolean poll() {
         if (!hasEnded && endOffset.poll()) {
             BatchPage page = batches.pollPage();
-            isLost = receipt.offset() >= endOffset.getResult()
+            isLost = append.offset() >= endOffset.getResult()
                     || (page != null && page.batches().stream().anyMatch(this::replacesRecord));
             hasEnded = isLost || page != null;
         }
@@ -35,13 +35,13 @@ final class ReceiptCheck {
     }
 
     private boolean replacesRecord(BatchHeader batch) {
-        return batch.baseOffset() <= receipt.offset()
-                && (batch.isMarker() || !batch.getTransactionId().equals(receipt.transaction()));
+        return batch.baseOffset() <= append.offset()
+                && (batch.isMarker() || !batch.getTransactionId().equals(append.transaction()));
     }
 
     /** Describes the lost record, or returns null, after {@link #poll} has returned true. */
     @Nullable
     String describeLoss() {
-        return isLost ? "the record of " + receipt.transaction() + " at offset " + receipt.offset() : null;
+        return isLost ? "the record of " + append.transaction() + " at offset " + append.offset() : null;
     }
 }

@@ -41,8 +41,8 @@ public final class EvidenceVerification {
     private final LogMonitor monitor;
     private final OwnershipContext ownership;
     private final UUID changelogId;
-    private final Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
     private final Map<String, Request<Long>> outputEndRequests = new TreeMap<>();
+    private @Nullable Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
     private List<LostCommitCheck.OutputEnd> outputEnds = List.of();
     private List<Request<Long>> sharedOutputAppends = List.of();
     private @Nullable Request<Long> controlEndAfterFinding;
@@ -54,7 +54,6 @@ public final class EvidenceVerification {
     private boolean hasSearchedOutputs;
     private String awaited = "";
 
-    /** Starts to read the consumer group. */
     public EvidenceVerification(Follower follower, Program program, LogMonitor monitor, OwnershipContext ownership) {
         this.follower = follower;
         this.program = program;
@@ -62,6 +61,10 @@ public final class EvidenceVerification {
         this.ownership = ownership;
         changelog = follower.getChangelog();
         changelogId = monitor.getChangelog().id();
+    }
+
+    /** Requires that all earlier claims are fenced, so that the receipt and the outputs' ends cover each of their results. */
+    void requestEvidence() {
         List<TopicPartition> partitions = Stream.concat(
                         program.getTopics().inputs().stream(),
                         Stream.of(changelog.partition().topic()))
@@ -71,10 +74,6 @@ public final class EvidenceVerification {
                 "read the consumer group's offsets of " + partitions,
                 changelog.scheduling(),
                 () -> changelog.log().fetchPublishedOffsets(partitions));
-    }
-
-    /** Requires that all earlier claims are fenced, so that these ends cover each of their results. */
-    void requestOutputEnds() {
         program.listPartitionPreservingOutputs().stream()
                 .filter(topic -> monitor.getPinnedPartitionCount(topic)
                         >= monitor.getChangelog().getPartitionCount())
@@ -116,7 +115,9 @@ public final class EvidenceVerification {
             }
             hasSearchedOutputs = true;
             awaited = "the offsets of the consumer group";
-            if (!groupOffsets.poll() || !check.pollReceipt(groupOffsets.getResult(), changelogId)) {
+            if (groupOffsets == null
+                    || !groupOffsets.poll()
+                    || !check.pollReceipt(groupOffsets.getResult(), changelogId)) {
                 return Status.PENDING;
             }
             awaited = "the record of its shared outputs on the control topic";
@@ -159,7 +160,10 @@ public final class EvidenceVerification {
     /** Advances only the check of the task's {@link WriteReceipt}, and returns whether it has ended. */
     boolean pollReceipt(PassedBarrier barrier) {
         pollOutputEnds(barrier);
-        return check != null && groupOffsets.poll() && check.pollReceipt(groupOffsets.getResult(), changelogId);
+        return check != null
+                && groupOffsets != null
+                && groupOffsets.poll()
+                && check.pollReceipt(groupOffsets.getResult(), changelogId);
     }
 
     /** Requires that {@link #pollReceipt} has returned true. If this is true, {@link #poll} ends with a finding. */
@@ -169,8 +173,7 @@ public final class EvidenceVerification {
 
     /** Requires that {@link #pollReceipt} has returned true. */
     WriteReceipt.Origin getReceiptOrigin() {
-        return new WriteReceipt.Origin(
-                changelogId, Objects.requireNonNull(check).getBaseline().generation(), barrierOffset + 1);
+        return Objects.requireNonNull(check).createReceiptOrigin(changelogId, barrierOffset);
     }
 
     /** A result can be that of another task, whose {@link ControlRecord.SharedOutput} is below this end. */
@@ -268,12 +271,6 @@ public final class EvidenceVerification {
 
     /** Requires {@link Status#ENDED}. */
     EvidenceWriter createWriter() {
-        return new EvidenceWriter(
-                changelog.partition(),
-                changelogId,
-                Objects.requireNonNull(check).getBaseline().generation(),
-                barrierOffset,
-                outputEnds,
-                ownership.control());
+        return new EvidenceWriter(changelog.partition(), getReceiptOrigin(), outputEnds, ownership.control());
     }
 }

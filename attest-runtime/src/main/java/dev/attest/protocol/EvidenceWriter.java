@@ -32,19 +32,19 @@ public final class EvidenceWriter {
     private final Map<TopicPartition, UUID> outputIds = new HashMap<>();
     private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
     private long changelogEndOffset;
+    private WriteReceipt.@Nullable Append lastAppend;
 
     EvidenceWriter(
             TopicPartition changelog,
-            UUID changelogId,
-            long generation,
-            long barrierOffset,
+            WriteReceipt.Origin origin,
             List<LostCommitCheck.OutputEnd> outputEnds,
             ControlView control) {
         this.control = control;
         this.changelog = changelog;
-        this.changelogId = changelogId;
-        this.generation = generation;
-        changelogEndOffset = barrierOffset + 1;
+        changelogId = origin.changelogId();
+        generation = origin.generation();
+        changelogEndOffset = origin.minOffset();
+        lastAppend = origin.predecessor();
         for (LostCommitCheck.OutputEnd end : outputEnds) {
             outputIds.put(new TopicPartition(end.topic(), changelog.partition()), end.topicId());
             outputOffsets = outputOffsets.withOffset(end.topicId(), end.offset());
@@ -61,7 +61,7 @@ public final class EvidenceWriter {
         for (TopicPartition output : outputs) {
             UUID topicId = outputIds.get(output);
             if (topicId == null || control.isOutputShared(topicId)) {
-                return new WriteReceipt.Origin(changelogId, generation, changelogEndOffset);
+                return new WriteReceipt.Origin(changelogId, generation, changelogEndOffset, lastAppend);
             }
         }
         return null;
@@ -69,7 +69,11 @@ public final class EvidenceWriter {
 
     /** Notes the end offsets of the task's transaction, which {@code writer} has just committed. */
     public void updateOutputOffsets(TransactionWriter writer) {
-        changelogEndOffset = Math.max(changelogEndOffset, writer.getLastEndOffset(changelog));
+        long commitEndOffset = writer.getLastEndOffset(changelog);
+        if (commitEndOffset > changelogEndOffset) {
+            changelogEndOffset = commitEndOffset;
+            lastAppend = new WriteReceipt.Append(writer.getLastTransactionId(), commitEndOffset - 1);
+        }
         outputIds.forEach((partition, topicId) -> {
             long endOffset = writer.getLastEndOffset(partition);
             if (endOffset >= 0) {

@@ -254,7 +254,7 @@ public final class Verifier {
             commitBeforeBarrier = follower.getCopy().getLastCommit();
             barrier = exclusive.appendBarrier(changelog, barrierNonce);
             follower.expectBarrier(barrier);
-            evidence.requestOutputEnds();
+            evidence.requestEvidence();
             claim.getTrace().recordStep(AcquisitionTrace.Step.FENCED);
         }
         long barrierOffset = barrier == null ? -1 : barrier.getOffset();

@@ -74,18 +74,22 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
 
     /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */
     static boolean hasLostReceipt(DamagedLog log, int partition) {
+        return findReceiptOrigin(log, partition, /* barrierOffset= */ 0) == null;
+    }
+
+    /** Returns the origin of the first receipt after {@code barrierOffset}, or null if {@link #hasLostReceipt}. */
+    static WriteReceipt.@Nullable Origin findReceiptOrigin(DamagedLog log, int partition, long barrierOffset) {
         ChangelogSource source = log.getSource();
         var changelog = source.openChangelog(partition);
         var offsets = log.waitForResult(
                 "the consumer group's offsets", source.getLog().fetchPublishedOffsets(List.of(changelog.partition())));
-        if (offsets.isEmpty()) {
-            return false;
-        }
         UUID changelogId = source.getIdentity(partition).changelogTopicId();
         var check = new LostCommitCheck(
                 changelog, null, OutputOffsets.EMPTY, log.getControl().getBaseline(partition));
         log.waitUntil("the write receipt of task " + partition, () -> check.pollReceipt(offsets, changelogId));
-        return check.findGroupEvidence(offsets, changelogId) != null;
+        return check.findGroupEvidence(offsets, changelogId) == null
+                ? check.createReceiptOrigin(changelogId, barrierOffset)
+                : null;
     }
 
     /** Returns the reason with which the next owner would halt, or null. */

@@ -128,12 +128,9 @@ final class OperatorSession implements AutoCloseable {
     /** A receipt whose record is lost is not replaced, because it is the evidence of that loss. */
     private Tear addReceiptOrigin(Tear tear, PassedBarrier passed, boolean acceptsLoss) {
         int partition = changelog.partition();
-        if (!LostCommits.hasLostReceipt(log, partition)) {
-            ControlRecord.Baseline baseline = log.getControl().getBaseline(partition);
-            return tear.withReceiptOrigin(new WriteReceipt.Origin(
-                    log.getSource().getIdentity(partition).changelogTopicId(),
-                    baseline == null ? 0 : baseline.generation(),
-                    passed.getOffset() + 1));
+        WriteReceipt.Origin origin = LostCommits.findReceiptOrigin(log, partition, passed.getOffset());
+        if (origin != null) {
+            return tear.withReceiptOrigin(origin);
         }
         if (!acceptsLoss) {
             throw new IllegalStateException("task " + partition + ": " + tear.description() + ", and " + changelog

@@ -1,6 +1,7 @@
 package dev.attest.commit;
 
 import dev.attest.log.TaskOutputs;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,11 @@ final class FakeWriter implements TransactionWriter {
     @Override
     public boolean isThrottled() {
         return isThrottled;
+    }
+
+    @Override
+    public TransactionId getLastTransactionId() {
+        return new TransactionId(0, 0);
     }
 
     @Override

@@ -17,6 +17,7 @@ import dev.attest.log.PositionLostException;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
 import dev.attest.log.TaskOutputs;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
 import dev.attest.store.InputPosition;
@@ -142,13 +143,14 @@ abstract class LogContract {
         publishedOffsetsAreReadBackWithTheirMetadata();
         TopicPartition changelog = fixture.getChangelog(0);
         TopicPartition output = fixture.getOutput(1);
-        var origin = new WriteReceipt.Origin(UUID.randomUUID(), 3, 0);
+        var origin =
+                new WriteReceipt.Origin(UUID.randomUUID(), 3, 0, new WriteReceipt.Append(new TransactionId(5, 6), 7));
+        TransactionWriter writer = openWriter(UUID.randomUUID());
 
-        fixture.waitFor(openWriter(UUID.randomUUID())
-                .commit(
-                        List.of(createRecord(output, "result")),
-                        List.of(createRecord(changelog, "commit")),
-                        List.of(new TaskOutputs(changelog, Map.of(output, 1), List.of(), origin))));
+        fixture.waitFor(writer.commit(
+                List.of(createRecord(output, "result")),
+                List.of(createRecord(changelog, "commit")),
+                List.of(new TaskOutputs(changelog, Map.of(output, 1), List.of(), origin))));
 
         PublishedOffset published =
                 fixture.waitFor(log.fetchPublishedOffsets(List.of(changelog))).get(changelog);
@@ -157,6 +159,8 @@ abstract class LogContract {
         assertThat(published.offset()).isEqualTo(-1);
         assertThat(WriteReceipt.decodeOffset(published))
                 .contains(new WriteReceipt(origin, index.getTransactionId(), 1));
+        assertThat(writer.getLastTransactionId()).isEqualTo(index.getTransactionId());
+        assertThat(writer.getLastEndOffset(changelog)).isEqualTo(2);
     }
 
     @Test
@@ -164,7 +168,7 @@ abstract class LogContract {
         publishedOffsetsAreReadBackWithTheirMetadata();
         TopicPartition changelog = fixture.getChangelog(0);
         TopicPartition output = fixture.getOutput(1);
-        var origin = new WriteReceipt.Origin(UUID.randomUUID(), 3, 1);
+        var origin = new WriteReceipt.Origin(UUID.randomUUID(), 3, 1, null);
 
         var commit = openWriter(UUID.randomUUID())
                 .commit(

@@ -14,6 +14,7 @@ import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
 import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.List;
@@ -252,19 +253,56 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
 
     @Test
     void ownerKeepsTheReceiptOfALostCommit() {
-        assertWriteAfterLossRepeatsNoResult(/* isTailRefilled= */ false);
+        assertWriteAfterLossRepeatsNoResult(/* isTailRefilled= */ false, /* restartsBeforeLoss= */ false);
 
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noResultRepeatsAfterAnotherWriterRefillsTheLostOffsets(boolean restartsBeforeLoss) {
+        assertWriteAfterLossRepeatsNoResult(/* isTailRefilled= */ true, restartsBeforeLoss);
+
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
+    }
+
+    /** The previous owner can commit until it is fenced. The test postpones that commit's receipt until then. */
     @Test
-    @KnownBug("results after the replacement of the receipt")
-    void noResultRepeatsAfterAnotherWriterRefillsTheLostOffsets() {
-        assertWriteAfterLossRepeatsNoResult(/* isTailRefilled= */ true);
+    void receiptFromJustBeforeTheFenceShowsTheLoss() {
+        startWorkers(1, 0, 1, 5_000);
+        producer.stop();
+        runFor(10_000);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        var groupOffsets = environment.cluster().getGroupOffsets();
+        var earlierOffsets = Map.copyOf(groupOffsets);
+        long earlierEnd = changelog.getOffsets().end();
+        producer.appendToAll();
+        runFor(3_000);
+        int resultCount = countResults();
+        PublishedOffset lastReceipt = groupOffsets.get(changelog.getName());
+
+        Machine machine = fleet.machines().get(0);
+        machine.replaceDisk(StateDisk.createEmpty(1));
+        changelog.loseTail(earlierEnd);
+        groupOffsets.putAll(earlierOffsets);
+        assertThat(scheduler.runUntil(() -> fleet.countCopies(0, PhaseName.ACQUIRING) > 0, 60_000))
+                .isTrue();
+        machine.getProcess()
+                .getConnection()
+                .setRoutesDown(
+                        new Route(Route.Kind.FETCH, environment.getTopics().getControl())::equals);
+        runFor(1_000);
+        groupOffsets.put(changelog.getName(), lastReceipt);
+        machine.getProcess().getConnection().setRoutesDown(route -> false);
+        runFor(20_000);
+
+        assertThat(countResults()).as("results after the fence").isEqualTo(resultCount);
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
     }
 
     /** The owner writes again before it notices the loss. That transaction aborts, at its commit request or at a fence. */
-    private void assertWriteAfterLossRepeatsNoResult(boolean isTailRefilled) {
+    private void assertWriteAfterLossRepeatsNoResult(boolean isTailRefilled, boolean restartsBeforeLoss) {
         startWorkers(1, 0, 1, 5_000);
         producer.stop();
         runFor(10_000);
@@ -274,6 +312,10 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         producer.appendToAll();
         runFor(3_000);
         int resultCount = countResults();
+        if (restartsBeforeLoss) {
+            fleet.crashAll(false);
+            runFor(20_000);
+        }
 
         long lostEnd = changelog.getOffsets().end();
         changelog.loseTail(earlierEnd);

@@ -3,6 +3,7 @@ package dev.attest.log.kafka;
 import dev.attest.log.BatchPage;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.ThreadSupervisor;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.marker.MarkerDelay;
 import dev.attest.log.kafka.marker.MarkerGuard;
@@ -150,6 +151,11 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         var range =
                 Objects.requireNonNull(lastCommit).offsets().partitionOffsets().get(partition);
         return range == null ? -1 : range.lastOffset() + 1;
+    }
+
+    @Override
+    public TransactionId getLastTransactionId() {
+        return Objects.requireNonNull(lastCommit).offsets().transaction();
     }
 
     @Override

@@ -110,6 +110,11 @@ final class SimulatedWriter implements TransactionWriter {
     }
 
     @Override
+    public TransactionId getLastTransactionId() {
+        return Objects.requireNonNull(Objects.requireNonNull(lastCommit).transactionId);
+    }
+
+    @Override
     public boolean isNearLastEpoch() {
         boolean isNearLastEpoch = lastCommit != null && lastCommit.number >= rotationCommitCount;
         if (isNearLastEpoch) {

@@ -41,7 +41,10 @@ public final class TransactionalProducer implements AutoCloseable {
     /** Where a committed transaction is. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     public record Offsets(
-            long[] changelogOffsets, Map<TopicPartition, WrittenRange> partitionOffsets, Timings timings) {}
+            TransactionId transaction,
+            long[] changelogOffsets,
+            Map<TopicPartition, WrittenRange> partitionOffsets,
+            Timings timings) {}
 
     /** The offsets of a transaction's first and last record in one partition. */
     public record WrittenRange(long firstOffset, long lastOffset) {}
@@ -249,7 +252,8 @@ public final class TransactionalProducer implements AutoCloseable {
                     .toList());
         }
         Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
-        publishReceipts(tasks, ranges, current);
+        var transaction = new TransactionId(current.producerId(), current.epoch());
+        publishReceipts(tasks, ranges, transaction);
         long sentMs = BrokerConnections.getNowMs();
         epoch = endTransaction(current, ranges, batches);
         Timings timings = new Timings(
@@ -261,15 +265,15 @@ public final class TransactionalProducer implements AutoCloseable {
         addedPartitions.clear();
         long[] changelogOffsets = findLastOffsets(
                 Stream.concat(changelogRecords.stream(), indexes.stream()).toList(), writes);
-        return new Offsets(Arrays.copyOf(changelogOffsets, changelogRecords.size()), ranges, timings);
+        return new Offsets(transaction, Arrays.copyOf(changelogOffsets, changelogRecords.size()), ranges, timings);
     }
 
     private void publishReceipts(
-            List<TaskOutputs> tasks, Map<TopicPartition, WrittenRange> ranges, ProducerEpoch transaction)
+            List<TaskOutputs> tasks, Map<TopicPartition, WrittenRange> ranges, TransactionId transaction)
             throws InterruptedException {
         var receipts = WriteReceipt.createOffsets(
                 tasks,
-                new TransactionId(transaction.producerId(), transaction.epoch()),
+                transaction,
                 changelog -> Objects.requireNonNull(ranges.get(changelog)).firstOffset(),
                 changelog -> Objects.requireNonNull(ranges.get(changelog)).lastOffset());
         if (receipts.isEmpty()) {
