@@ -13,7 +13,7 @@ final class MirrorAlignment {
     private static final int CONTEXT_RECORD_COUNT = 32;
 
     /** Bounds the search, and so the lag of the input behind the results that it accepts. */
-    static final int MAX_LATER_RESULT_COUNT = 1_000_000;
+    private static final int MAX_LATER_RESULT_COUNT = 1_000_000;
 
     private static final int PAGE_RECORD_COUNT = 65_536;
 

@@ -275,10 +275,10 @@ final class PositionPlan {
                 + " records with results";
         int resultCount = recreated.getResultCount();
         if (!policy.mayRepeat() && !policy.isMatchConfirmed()) {
-            RecordSummary restart = recreated.findOffsetRestart();
+            String restart = recreated.describeOffsetRestart(log, progress.streamTimeMs());
             if (restart != null) {
-                throw createRefusal(state + ", and its results start again at offset " + restart.inputOffset() + " of "
-                        + topic + ", as after a recreation" + remedy + ". Pass --results-match if the state has them");
+                throw createRefusal(
+                        state + ", and " + restart + remedy + ". Pass --results-match if the state has them");
             }
             requireAcceptance(
                     resultCount == 0 || recreated.hasStateBoundary(),

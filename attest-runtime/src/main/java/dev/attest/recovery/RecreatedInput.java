@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.log.OffsetRange;
 import dev.attest.store.InputPosition;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * one. A result names an offset but no topic ID, and lost commits can have read a later topic than the state has.
  */
 final class RecreatedInput {
+    private static final long PROGRESS_RESULT_COUNT = 10_000_000;
+
     private final TaskResults task;
+    private final boolean mayBeMirror;
     private final long stateOffset;
     private final int resultCount;
 
@@ -24,7 +28,8 @@ final class RecreatedInput {
     RecreatedInput(DamagedLog log, TaskResults task, InputPosition position) {
         this.task = task;
         stateOffset = FormerPositions.getOriginalOffset(position);
-        resultCount = FormerPositions.isUndecided(position) ? 0 : countMatchingResults(log);
+        mayBeMirror = FormerPositions.isUndecided(position);
+        resultCount = mayBeMirror ? 0 : countMatchingResults(log);
     }
 
     private int countMatchingResults(DamagedLog log) {
@@ -102,16 +107,23 @@ final class RecreatedInput {
     }
 
     /**
-     * Returns the latest result before the matching ones at which the input offsets start again, or null. The state can
-     * precede it. A result that a restarted mirror has repeated does not count.
+     * Describes why the input offsets can start again between the state and the matching results, or returns null. Reads
+     * every retained result back to the state's topic. A result that a restarted mirror has repeated does not count.
+     *
+     * @param streamTimeMs the state's stream time
      */
     @Nullable
-    RecordSummary findOffsetRestart() {
+    String describeOffsetRestart(DamagedLog log, long streamTimeMs) {
         RecordSummary restart = null;
         RecordSummary later = null;
-        for (int index = resultCount; index - resultCount < MirrorAlignment.MAX_LATER_RESULT_COUNT; index++) {
-            RecordSummary result = findResult(index);
-            if (result == null || (restart != null && result.inputOffset() < restart.inputOffset())) {
+        boolean isComplete = !task.hasExpiredResults();
+        boolean reachesStreamTime = false;
+        Iterator<RecordSummary> results = task.results().iterateRecords(resultCount);
+        for (long readCount = 1; results.hasNext(); readCount++) {
+            RecordSummary result = results.next();
+            if (task.former().isLastResult(result)
+                    || (restart != null && result.inputOffset() < restart.inputOffset())) {
+                isComplete = true;
                 break;
             }
             if (restart == null && later != null && result.inputOffset() >= later.inputOffset()) {
@@ -121,7 +133,22 @@ final class RecreatedInput {
                 restart = null;
             }
             later = result;
+            reachesStreamTime |= result.isAccepted() && result.timestampMs() <= streamTimeMs;
+            if (readCount % PROGRESS_RESULT_COUNT == 0) {
+                log.printLine(
+                        "Searched " + readCount + " results in " + task.output() + " for a recreation of the input.");
+            }
         }
-        return restart;
+        String topic = task.input().topic();
+        if (restart != null) {
+            return "its results start again at offset " + restart.inputOffset() + " of " + topic
+                    + ", as after a recreation";
+        }
+        // Nearly every mirror has expired results, and --results-match would disable its other comparisons.
+        boolean isAlignedAsMirror =
+                mayBeMirror && (reachesStreamTime || later == null || later.inputOffset() >= stateOffset);
+        return isComplete || isAlignedAsMirror
+                ? null
+                : task.output() + " has deleted earlier results, which can belong to another recreation of " + topic;
     }
 }

@@ -6,7 +6,9 @@ import dev.attest.log.OffsetRange;
 import dev.attest.store.InputPosition;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -122,6 +124,32 @@ final class SummaryReader {
 
         RecordSummary getRecord(int index) {
             return Objects.requireNonNull(findRecord(index));
+        }
+
+        /** Iterates from {@code startIndex} on, and holds only one fetched page. All earlier indexes must have been read. */
+        Iterator<RecordSummary> iterateRecords(int startIndex) {
+            return new Iterator<>() {
+                private final Tail earlier = new Tail(unreadEndOffset);
+                private Iterator<RecordSummary> page = List.copyOf(summaries.subList(startIndex, summaries.size()))
+                        .iterator();
+
+                @Override
+                public boolean hasNext() {
+                    if (!page.hasNext() && earlier.findRecord(0) != null) {
+                        page = List.copyOf(earlier.summaries).iterator();
+                        earlier.summaries.clear();
+                    }
+                    return page.hasNext();
+                }
+
+                @Override
+                public RecordSummary next() {
+                    if (!hasNext()) {
+                        throw new NoSuchElementException();
+                    }
+                    return page.next();
+                }
+            };
         }
     }
 }

@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * The input and the results of one task of a job with a {@link ResultFormat}.
  *
  * @param results newest first
+ * @param hasExpiredResults whether the output has deleted records from the {@link ResultsStart} on
  */
 record TaskResults(
         TopicPartition input,
         TopicPartition output,
         SummaryReader inputs,
         SummaryReader.Tail results,
-        FormerResults former) {
+        FormerResults former,
+        boolean hasExpiredResults) {
     /** Returns null for another job, if the results are spread over several partitions, or if retention has removed all. */
     static @Nullable TaskResults findResults(DamagedLog log, int partition, InputProgress progress) {
         ResultFormat format = findFormat(log);
@@ -66,7 +68,8 @@ record TaskResults(
                 new OffsetRange(Math.max(firstOffset, retained.start()), retained.end()),
                 record -> parseResult(format, record));
         SummaryReader.Tail results = outputs.openTail(Long.MAX_VALUE);
-        if (results.findRecord(0) == null && retained.start() > firstOffset) {
+        boolean hasExpiredResults = retained.start() > firstOffset;
+        if (results.findRecord(0) == null && hasExpiredResults) {
             return null;
         }
         TopicPartition input = new TopicPartition(inputs.get(0), partition);
@@ -75,7 +78,8 @@ record TaskResults(
                 outputPartition,
                 new SummaryReader(log, input, record -> parseInput(format, record)),
                 results,
-                FormerResults.fromProgress(progress));
+                FormerResults.fromProgress(progress),
+                hasExpiredResults);
     }
 
     /** Returns null for another job. */

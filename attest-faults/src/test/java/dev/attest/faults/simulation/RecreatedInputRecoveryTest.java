@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -12,6 +13,7 @@ import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,18 +112,90 @@ class RecreatedInputRecoveryTest extends PaymentRecoveryTestBase {
     }
 
     @Test
-    @KnownBug("resume without the intermediate topic's payments")
     void intermediateTopicIsNoticedAfterItsFirstResultHasExpired() {
         recreateInputAndProcess("first");
         output.deleteBefore(output.getOffsets().end());
         appendPayment("second", 1);
         runWorker();
         recreateInputAndProcess();
+
+        assertRefusalAfterLoss();
+    }
+
+    @Test
+    void intermediateTopicIsNoticedBehindAMillionResults() {
+        recreateInputAndProcess("first");
+        var results = output.readCommitted(0);
+        String firstResult = new String(results.get(results.size() - 1).value(), UTF_8);
+        assertThat(firstResult).contains("offset\":0");
+        recreateInputAndProcess();
+        restoreKeptState();
+        for (int offset = 1; offset <= 1_000_000; offset++) {
+            byte[] value =
+                    firstResult.replace("offset\":0", "offset\":" + offset).getBytes(UTF_8);
+            environment.cluster().append(new ProducerRecord<>(output.getName().topic(), 0, MERCHANT, value));
+        }
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContaining("its results start again at offset 0");
+    }
+
+    @Test
+    void completeStateContinuesAfterExpiredResultsAreConfirmed() {
+        output.deleteBefore(output.getOffsets().end() / 2);
+        recreateInputAndProcess("first", "second");
         restoreKeptState();
 
-        assertThat(catchThrowable(() -> runAction(RecoveryTestBase::resumeTask)))
-                .as("resume without the intermediate topic's payments")
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContainingAll("has deleted earlier results", "--results-match");
+        runAction(log ->
+                Resume.clearHalts(log, PARTITIONS, new ResultPolicy(false, false, /* isMatchConfirmed= */ true)));
+
+        assertNextTotal(102);
+    }
+
+    @Test
+    void expiredResultsBeforeTheTopicOfTheStateNeedNoConfirmation() {
+        output.deleteBefore(output.getOffsets().end() / 2);
+
+        currentTopicThatIsLongerThanTheFormerOneIsReplayedFromItsStart();
+    }
+
+    @Test
+    void mirrorIsRefusedIfAllRetainedResultsAreLaterThanTheState() {
+        streamTimeMs += 1;
+
+        assertThat(moveToMirrorAfterExpiredRestart()).hasMessageContaining("has deleted earlier results");
+    }
+
+    @Test
+    @KnownBug("move without the recreated topic's payments")
+    void mirrorIsRefusedIfTheRecreatedInputHasEarlierTimestamps() {
+        assertThat(moveToMirrorAfterExpiredRestart())
+                .as("move without the recreated topic's payments")
                 .isNotNull();
+    }
+
+    /** Returns the refusal of the move, or null. */
+    private Throwable moveToMirrorAfterExpiredRestart() {
+        recreateInputAndProcess("first", "second");
+        environment.cluster().setClusterId("mirror");
+        recreateTopic(environment.getTopics().getChangelog());
+        recreateTopic(getImportTopic());
+        for (String topic : List.of(input, output.getName().topic())) {
+            var records = environment.getPartition(topic, 0).readCommitted(0);
+            recreateTopic(topic);
+            records.forEach(record -> environment
+                    .cluster()
+                    .append(new ProducerRecord<>(
+                            topic, 0, Math.max(0, record.timestamp()), record.key(), record.value())));
+        }
+        output = environment.getPartition(output.getName().topic(), 0);
+        output.deleteBefore(output.getOffsets().end() - 1);
+        runAction(Repin::replaceIdentity);
+        runAction(keptDisk, RecoveryTestBase::reseedTask);
+        return catchThrowable(() -> runAction(
+                log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, 2L), false, ResultPolicy.EXACT)));
     }
 
     @ParameterizedTest
