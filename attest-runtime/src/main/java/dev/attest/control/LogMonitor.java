@@ -99,6 +99,11 @@ public final class LogMonitor implements AutoCloseable {
         return control.getFeatureLevel();
     }
 
+    /** Returns whether this worker has yet to set the {@linkplain Log#fetchStateFlag state flag}. */
+    public boolean isStateFlagPending() {
+        return stateFlagWriter.isPending(getFeatureLevel());
+    }
+
     public LogDescription.Topic getChangelog() {
         return Objects.requireNonNull(
                 getDescription().topics().get(program.getTopics().getChangelog()));
@@ -158,12 +163,13 @@ public final class LogMonitor implements AutoCloseable {
         }
         String newFault = topicsFault != null ? topicsFault : settingsFault;
         boolean isRegistered = false;
+        boolean hasSetStateFlag = false;
         if (newFault == null && actual != null && control.getFault() == null) {
             registration.poll(actual);
             isRegistered = registration.isAdmitted();
             newFault = registration.getFault();
             if (registration.getRegistered() != null && newFault == null) {
-                stateFlagWriter.poll(control.getFeatureLevel());
+                hasSetStateFlag = stateFlagWriter.poll(control.getFeatureLevel());
             }
         }
         if (newFault == null && isStarted && !registration.isAdmitted()) {
@@ -180,7 +186,7 @@ public final class LogMonitor implements AutoCloseable {
         }
         isStarted |= description != null && (isRegistered || getFault() != null);
         startRequestedCheck();
-        return hasChanged;
+        return hasChanged || hasSetStateFlag;
     }
 
     private void startDueChecks() {

@@ -11,36 +11,55 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets the {@linkplain Log#fetchStateFlag state flag} for a later {@link FirstStartCheck}, and renews it before it expires.
- * Nothing waits for a write, so the caller's periodic polls suffice.
+ * A task's first commit waits for the first write. The caller's periodic polls suffice for the later ones.
  */
 final class StateFlagWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateFlagWriter.class);
     private static final long RENEWAL_INTERVAL_MS = TimeUnit.HOURS.toMillis(1);
-    private static final long RETRY_INTERVAL_MS = 5_000;
+    private static final long MIN_RETRY_INTERVAL_MS = 50;
+    private static final long MAX_RETRY_INTERVAL_MS = 5_000;
 
     private final Log log;
     private final Scheduling scheduling;
     private @Nullable CompletableFuture<Void> write;
     private long nextWriteMs = Long.MIN_VALUE;
+    private long retryIntervalMs = MIN_RETRY_INTERVAL_MS;
+    private volatile boolean hasSetFlag;
 
     StateFlagWriter(Log log, Scheduling scheduling) {
         this.log = log;
         this.scheduling = scheduling;
     }
 
-    /** Requires an identity record in the control topic, so that a concurrent first start finds it after the flag. */
-    void poll(FeatureLevel level) {
+    /** Returns whether {@code level} has the flag, and no write of this worker has succeeded yet. Thread-safe. */
+    boolean isPending(FeatureLevel level) {
+        return !hasSetFlag && level.isAtLeast(FeatureLevel.LEVEL_3);
+    }
+
+    /**
+     * Returns whether the first write has just succeeded. Requires an identity record in the control topic, so that a
+     * concurrent first start finds it after the flag.
+     */
+    boolean poll(FeatureLevel level) {
+        boolean wasPending = isPending(level);
+        // The reset command of an earlier release does not clear the flag. It refuses an application at level 3.
+        if (write == null && level.isAtLeast(FeatureLevel.LEVEL_3) && scheduling.getNowMs() >= nextWriteMs) {
+            write = scheduling.watch(log.setStateFlag());
+        }
         if (write != null && write.isDone()) {
             String failure = Scheduling.describeFailure(write);
             if (failure != null) {
                 LOGGER.warn("This worker did not set the state flag: {}", failure);
+            } else {
+                hasSetFlag = true;
             }
             write = null;
-            nextWriteMs = scheduling.getNowMs() + (failure == null ? RENEWAL_INTERVAL_MS : RETRY_INTERVAL_MS);
+            nextWriteMs = scheduling.getNowMs() + (failure == null ? RENEWAL_INTERVAL_MS : retryIntervalMs);
+            retryIntervalMs = Math.min(MAX_RETRY_INTERVAL_MS, 2 * retryIntervalMs);
         }
-        // The reset command of an earlier release does not clear the flag. It refuses an application at level 3.
-        if (write == null && level.isAtLeast(FeatureLevel.LEVEL_3) && scheduling.getNowMs() >= nextWriteMs) {
-            write = log.setStateFlag();
+        if (write == null && isPending(level)) {
+            scheduling.scheduleStep(Math.max(0, nextWriteMs - scheduling.getNowMs()));
         }
+        return wasPending && hasSetFlag;
     }
 }

@@ -107,6 +107,16 @@ public final class Verifier {
         return isAwaitingBatches && lastProgressMs < scheduling.getNowMs();
     }
 
+    /** Returns whether the state flag is pending, and the copy has neither held nor applied a commit. */
+    public boolean isAwaitingStateFlag() {
+        return needsStateFlag() && getReplayedCount() == 0;
+    }
+
+    /** A task with a commit does not wait, because its earlier results would repeat without the flag anyway. */
+    private boolean needsStateFlag() {
+        return monitor.isStateFlagPending() && follower.getCopy().getLastCommit() == null;
+    }
+
     public String describeWait() {
         return awaited;
     }
@@ -147,6 +157,10 @@ public final class Verifier {
         }
         if (!monitor.hasPassed(topicCheckTicket)) {
             waitFor("the check of the topic IDs");
+            return null;
+        }
+        if (needsStateFlag()) {
+            waitFor("the transaction coordinator to store the state flag");
             return null;
         }
         isAwaitingBatches = true;

@@ -382,6 +382,7 @@ public final class Task {
                 stall == null ? hasBatchReadFailed || verifier.isAwaitingBatches() : Cursor.Stall.mayBeLocal(stall);
         return (verifier.hasAppendedBarrier()
                         && !isFetchBlocked
+                        && !verifier.isAwaitingStateFlag()
                         && (!verifier.isAwaitingDisk() || copy.pollDiskProgress()))
                 || verifier.getClaim().isAwaitingRelease();
     }

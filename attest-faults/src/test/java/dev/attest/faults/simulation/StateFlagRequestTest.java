@@ -53,9 +53,30 @@ class StateFlagRequestTest extends LoadedFleetTestBase {
     }
 
     @Test
-    void failedWriteBlocksNoTaskAndIsRepeated() {
+    void firstCommitWaitsForTheFlag() {
+        var control = environment.cluster().getPartition(environment.getTopics().getControl());
+        var output = environment.getPartition(environment.getTopics().outputs().get(0), 0);
+        connection.setRoutesDown(route -> false);
+        // The worker reads the flag before its first control record, and writes it after its identity record.
+        assertThat(scheduler.runUntil(() -> control.getOffsets().end() > 0, 60_000))
+                .isTrue();
+        connection.setRoutesDown(FLAG_ROUTE::equals);
+        runFor(60_000);
+
+        assertThat(output.readCommitted(0).size())
+                .as("results before a confirmed write of the state flag")
+                .isZero();
+
+        connection.setRoutesDown(route -> false);
+        runFor(20_000);
+        assertThat(output.readCommitted(0)).isNotEmpty();
+    }
+
+    @Test
+    void failedWriteBlocksNoTaskWithACommitAndIsRepeated() {
+        var output = environment.getPartition(environment.getTopics().outputs().get(0), 0);
         fleet.machines().get(1).setEnabled(true);
-        assertThat(scheduler.runUntil(environment.cluster()::isStateFlagSet, 60_000))
+        assertThat(scheduler.runUntil(() -> !output.readCommitted(0).isEmpty(), 60_000))
                 .isTrue();
         fleet.machines().get(1).setEnabled(false);
         fleet.machines().get(1).crash(false);
