@@ -32,4 +32,6 @@ With an empty disk, Kafka then looked as it does after `attest reset`, and all r
 
 **Cost.** One transactional ID for each application, and two requests per worker and hour. A first start and `reset` wait for that ID's coordinator, and `reset` needs the ACL Write on it. Deleting the topics by hand no longer resets an application.
 
-**Open.** No task waits for the flag's first write. It is absent below level 3, where an earlier release's `reset` is the same deletion as the loss, and after `transactional.id.expiration.ms` without a worker, when the coordinator has forgotten every ID in both histories. `LostTopicsTest` shows the repetition without the flag.
+**The first write.** Tasks did not wait for it, so an application could have results and no flag. Now a task without a commit waits for its worker's first write, and moves to another worker if that write does not succeed (`StateFlagRequestTest`). A task with a commit does not wait: without the flag its earlier results repeat anyway, and each restart would depend on one more coordinator. The first version counted the wait as progress, so that the task never moved.
+
+**Open.** Workers that create the flag's ID concurrently each initialize it as cleared. If the last of them ends before it sets the flag, the flag stays cleared until the next start of a worker or hourly renewal. The flag is absent below level 3, where an earlier release's `reset` is the same deletion as the loss, and after `transactional.id.expiration.ms` without a worker, when the coordinator has forgotten every ID in both histories. `LostTopicsTest` shows the repetition without the flag.

@@ -9,7 +9,7 @@
 - *The group.* Each offset's metadata names its commit. An offset that an operator resets has none, and stays harmless.
 - *The output,* because the group lags by a second. Each commit has a record header with the end of the task's earlier results. A transaction after it that committed, belongs to one of the application's transactional IDs and has no batch in the changelog, was lost. A baseline in the control topic stands in for the header before a task's first commit, and after one of an operator or an earlier release.
 
-A late reply can show a later owner's commit. So a finding counts only after the copy has read up to a high watermark that was requested afterwards. That keeps the group's request off the path to the barrier.
+A late reply can show a later owner's commit. So a finding counts only after the copy has read up to a high watermark that was requested afterwards. The group is read [after the fence](replaced-receipt.md), during the barrier's append.
 
 `resume` writes a baseline of a new generation, which supersedes earlier offsets. Overwriting the offsets would not do: a delayed request of the old owner can restore them.
 

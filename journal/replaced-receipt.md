@@ -15,8 +15,26 @@ never reuses an offset.
 
 **Cost.** One comparison for each receipt.
 
-**Open.** Another writer can fill all lost offsets first (`REFILL_AFTER_LOSS`); a receipt that also names its predecessor
-might cover that, and was not tried. A fenced session's delayed `OffsetCommit` restores an older receipt (`DELAYED_RECEIPT`).
+## Another writer filled the lost offsets
+
+The owner's append then passed the comparison, and its receipt replaced the evidence.
+
+**Fix.** A receipt also names the owner's previous commit, or else the receipt that its acquisition checked. One predecessor
+suffices, because an owner continues only after a commit. The model now holds without the comparison of offsets, which
+remains because it stops the owner before a commit.
+
+This work showed a second defect. An acquisition read the group before its fence, so it missed the previous owner's last
+receipts and the loss of their commits. It now reads the group after the fence.
+
+**Tests.** `NO_PREDECESSOR` and `READ_BEFORE_FENCE` in the model. In `SharedOutputLossTest`,
+`noResultRepeatsAfterAnotherWriterRefillsTheLostOffsets` and `receiptFromJustBeforeTheFenceShowsTheLoss`.
+
+**Cost.** About 20 bytes for each receipt, and two more requests for its check. The read of the group overlaps only the
+barrier. The time was not measured.
+
+## Open
+
+A fenced session's delayed `OffsetCommit` restores an older receipt (`DELAYED_RECEIPT`).
 The group then holds what it does after a loss of the newer one, so no field of that one can help.
 `SharedOutputLossTest#noResultRepeatsAfterADelayedRequestRestoresAnOlderReceipt` shows it.
 

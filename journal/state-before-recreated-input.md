@@ -8,4 +8,12 @@ Found by an independent operations tester. The input was recreated and resumed, 
 
 **Test.** `RecreatedInputRecoveryTest`.
 
-**Cost.** A move to another topic after lost commits, a reseed or a mirror reads up to a million results. If their offsets start again and the state does not record why, as after an input's lost end or a recreation at feature level 1, it needs `--results-match`. A restart that the output no longer retains, or that is further back, goes unnoticed unless the last result matches the current topic.
+**Cost.** A move to another topic after lost commits, a reseed or a mirror reads all retained results since the state's topic began, so its time grows with the output's retention; that was not measured on a broker. If their offsets start again and the state does not record why, as after an input's lost end or a recreation at feature level 1, it needs `--results-match`.
+
+## The restart was expired or over a million results back
+
+The search ended without a finding, and `resume` continued with a state that lacked the intermediate topic's payments.
+
+**Fix.** The search has no bound, and holds one page at a time. If it ends at deleted records, the action refuses without `--results-match` or `--repeat-results`, also if the state is complete.
+
+**Open.** A position that can belong to a mirror is refused only if every retained payment is later than the state's stream time. Nearly every mirrored output has deleted records, so a general refusal would make `--results-match` part of each failover. That option also disables the comparison of import offsets and the check for expired results after the state, which prevent likelier errors. `mirrorIsRefusedIfTheRecreatedInputHasEarlierTimestamps` shows the remaining case. A lookup of the retained IDs in the state might decide it, and was not tried. An output that was recreated, or mirrored only after the deletion, starts at offset 0 and shows no deletion.
