@@ -197,7 +197,7 @@ final class InputRunner<K, V> {
 
     private Processor<K, V> getProcessor() {
         if (processor == null) {
-            processor = scope.callFactory(binding.factory(), "processor of topic " + topic);
+            processor = scope.callFactory(binding.factory(), "processor of topic " + topic, scope.getLookups().getProcessor(topic));
         }
         return processor;
     }

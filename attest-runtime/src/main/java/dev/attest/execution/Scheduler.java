@@ -72,11 +72,16 @@ final class Scheduler {
         application.windows().forEach(binding -> factories.add(prepareWindows(binding)));
     }
 
-    /** Runs the earliest entry that is due, and returns whether there was one. */
-    boolean runNextDue() {
+    /** Calls the factories of the handlers that do not exist yet. */
+    void createHandlers() {
         while (schedules.size() < factories.size()) {
             schedules.add(factories.get(schedules.size()).get());
         }
+    }
+
+    /** Runs the earliest entry that is due, and returns whether there was one. */
+    boolean runNextDue() {
+        createHandlers();
         recordLookupsOfDepth0();
         Schedule earliest = null;
         byte[] earliestKey = null;
@@ -102,10 +107,10 @@ final class Scheduler {
         return true;
     }
 
-    private <T> T createHandler(Function<TaskContext, T> factory, String subject, Set<String> lookups) {
+    private <T> T createHandler(Function<TaskContext, T> factory, String subject, LookupGraph.Caller caller, Set<String> lookups) {
         scope.setHandlerLookups(lookups);
         try {
-            return scope.callFactory(factory, subject);
+            return scope.callFactory(factory, subject, caller);
         } finally {
             scope.setHandlerLookups(null);
         }
@@ -149,17 +154,31 @@ final class Scheduler {
         return timeMs;
     }
 
-    /** Returns whether such a timer or window is due at {@code timeMs}. See {@link StreamClocks#setUnwrittenDepth}. */
-    boolean hasUnwrittenHandlerAboveDepth0(long timeMs) {
+    /**
+     * Gives depth 0 to a store of unknown depth that has a timer or window up to {@code timeMs}, and returns whether there
+     * was one. See {@link StreamClocks#setUnwrittenDepth}.
+     */
+    boolean moveUnwrittenStoreToDepth0(long timeMs) {
         for (HandlerQueue queue : handlerQueues) {
             byte[] key = queue.clock().isUnwritten() && queue.clock().getHandlerDepth() > 0
                     ? queue.entries().peekKey()
                     : null;
             if (key != null && TimePrefix.getTimeMs(key) <= timeMs) {
+                queue.clock().followSources();
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether the store of {@code clock} has a timer or a window. */
+    boolean hasEntries(StreamClocks.HandlerClock clock) {
+        return handlerQueues.stream().anyMatch(queue -> queue.clock().equals(clock) && queue.entries().peekKey() != null);
+    }
+
+    private void beginHandlerCall(StreamClocks.HandlerClock clock, LookupGraph.Caller caller) {
+        clock.beginCall();
+        scope.getLookups().replaceCaller(caller);
     }
 
     private void runAction(Schedule schedule, byte[] queueKey) {
@@ -244,14 +263,15 @@ final class Scheduler {
         Set<String> lookups = new HashSet<>();
         handlerQueues.add(new HandlerQueue(queue, clock, lookups));
         String subject = "handler of timers " + binding.spec().name();
+        LookupGraph.Caller caller = scope.getLookups().getHandler(binding.spec().name());
         return () -> {
             TypedTimers<K> timers = scope.getStores().openTimers(binding.spec());
-            TimerHandler<K> handler = createHandler(binding.factory(), subject, lookups);
+            TimerHandler<K> handler = createHandler(binding.factory(), subject, caller, lookups);
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     /* isHandler= */ true,
                     queue::peekKey,
-                    clock::beginCall,
+                    () -> beginHandlerCall(clock, caller),
                     clock::getHandlerTimeMs,
                     0,
                     key -> timers.fireTimer(key, handler));
@@ -264,15 +284,16 @@ final class Scheduler {
         Set<String> lookups = new HashSet<>();
         handlerQueues.add(new HandlerQueue(queue, clock, lookups));
         String subject = "handler of windows " + binding.spec().name();
+        LookupGraph.Caller caller = scope.getLookups().getHandler(binding.spec().name());
         long timestampOffsetMs = -binding.spec().grace().toMillis() - 1;
         return () -> {
             TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(binding.spec());
-            WindowHandler<K, V> handler = createHandler(binding.factory(), subject, lookups);
+            WindowHandler<K, V> handler = createHandler(binding.factory(), subject, caller, lookups);
             return new Schedule(
                     StoreLayout.getName(binding.spec()),
                     /* isHandler= */ true,
                     queue::peekKey,
-                    clock::beginCall,
+                    () -> beginHandlerCall(clock, caller),
                     clock::getHandlerTimeMs,
                     timestampOffsetMs,
                     key -> windows.closeWindow(key, handler));

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 /**
  * The depth of each stage in one task, across versions of the application ({@code journal/stage-depth-change.md}). A record's
  * depth is valid only in the {@link Layout} that wrote it. After a change of the layout, a stage has a <em>provisional</em>
- * depth, the highest that it can have, until a record of the new layout confirms or corrects it. Its timers, windows and
- * buffered records move with it.
+ * depth until a record of the new layout confirms or corrects it: that of {@link DepthInference}, or else the highest that it
+ * can have. Its timers, windows and buffered records move with it.
  */
 final class StageDepths {
     /**
@@ -34,22 +34,32 @@ final class StageDepths {
         private int depth;
 
         private boolean isConfirmed;
+
+        /** Whether the stage's next record will confirm {@link #depth}, once the buffered ones have moved there. */
+        private boolean isCorrected;
+
+        /** The depth in the previous layout, until {@link #completeLayoutChange}; otherwise 0. */
+        private int previousLayoutDepth;
     }
 
     private static final String ATTRIBUTE_NAME = "stage-depths";
     private static final int FIRST_STAGE_FIELD = 4;
+    private static final int FIRST_STORE_PART = 3;
 
     private final Layout layout;
     private final int layoutId;
     private final StreamClocks clocks;
+    private final LookupGraph lookups;
     private final Map<String, Stage> stages = new LinkedHashMap<>();
+    private Runnable listener = () -> {};
 
     /** The most that the latest change of the layout can have added to a depth. */
     private int maxIncrease;
 
-    StageDepths(Layout layout, List<String> inputs, StreamClocks clocks, InputProgress progress) {
+    StageDepths(Layout layout, List<String> inputs, StreamClocks clocks, LookupGraph lookups, InputProgress progress) {
         this.layout = layout;
         this.clocks = clocks;
+        this.lookups = lookups;
         layoutId = layout.computeId();
         layout.stages().forEach(topic -> stages.put(topic, new Stage()));
         String attribute = progress.attributes().get(ATTRIBUTE_NAME);
@@ -63,6 +73,7 @@ final class StageDepths {
             if (stage != null) {
                 stage.depth = Integer.parseInt(parts[1]);
                 stage.isConfirmed = parts[2].equals("1");
+                lookups.getProcessor(parts[0]).getStoreNames().addAll(List.of(parts).subList(FIRST_STORE_PART, parts.length));
             }
         }
         clocks.retainWriters(inputs);
@@ -80,9 +91,17 @@ final class StageDepths {
         Set<String> loweredSources = new TreeSet<>(formerWaitingSources);
         loweredSources.removeAll(layout.waitingSources());
         maxIncrease = Math.max(layout.maxDepth() - formerMaxDepth, raisedSources.isEmpty() ? 0 : 1);
-        stages.values().forEach(stage -> stage.isConfirmed = false);
+        for (Stage stage : stages.values()) {
+            stage.isConfirmed = false;
+            stage.previousLayoutDepth = stage.depth;
+        }
+        // In descending order, so that no store moves twice.
         for (int depth = clocks.getMaxDepth(); depth > 0; depth--) {
-            moveProvisionalStages(depth, limitDepth(depth + maxIncrease));
+            for (String topic : listProvisionalStages()) {
+                if (getStage(topic).previousLayoutDepth == depth) {
+                    moveStage(topic, limitDepth(depth + maxIncrease));
+                }
+            }
         }
         clocks.moveHandlers(raisedSources, 0, 1);
         if (!loweredSources.isEmpty()) {
@@ -108,9 +127,37 @@ final class StageDepths {
         return stage.isConfirmed ? 0 : stage.depth;
     }
 
+    /** Returns the depth of the stage {@code topic} if a record has confirmed it, and else {@link LookupGraph#UNKNOWN_DEPTH}. */
+    int findConfirmedDepth(String topic) {
+        Stage stage = getStage(topic);
+        return stage.isConfirmed || stage.isCorrected ? stage.depth : LookupGraph.UNKNOWN_DEPTH;
+    }
+
+    List<String> listProvisionalStages() {
+        return stages.keySet().stream()
+                .filter(topic -> findProvisionalDepth(topic) > 0)
+                .toList();
+    }
+
+    /** {@code action} runs when a record sets, raises or confirms the depth of its stage. */
+    void setListener(Runnable action) {
+        listener = action;
+    }
+
+    /** Moves a provisional stage, whose buffer and topic can have records as old as the time of its former depth. */
+    void moveToInferredDepth(String topic, int depth) {
+        Stage stage = getStage(topic);
+        clocks.rewindTime(depth, stage.previousLayoutDepth > 0 ? stage.previousLayoutDepth : stage.depth);
+        moveStage(topic, depth);
+    }
+
+    /** Precedes the first call at the provisional depths. */
+    void completeLayoutChange() {
+        stages.values().forEach(stage -> stage.previousLayoutDepth = 0);
+    }
+
     /**
-     * Moves the stage {@code topic} if {@code origin} corrects its provisional depth, and returns whether it does. The other
-     * provisional stages of that depth follow, because they can share its stores.
+     * Moves the stage {@code topic} if {@code origin} corrects its provisional depth, and returns whether it does.
      *
      * @param hasBufferedRecords whether a stage has any
      */
@@ -120,10 +167,12 @@ final class StageDepths {
         if (formerDepth == 0 || formerDepth == depth || origin.layoutId() != layoutId) {
             return false;
         }
-        if (listProvisionalStages(formerDepth).stream().anyMatch(hasBufferedRecords)) {
+        if (hasBufferedRecords.test(topic)) {
             clocks.rewindTime(depth, formerDepth);
         }
-        moveProvisionalStages(formerDepth, depth);
+        moveStage(topic, depth);
+        getStage(topic).isCorrected = true;
+        listener.run();
         return true;
     }
 
@@ -131,12 +180,16 @@ final class StageDepths {
     int assignDepth(String topic, StageOrigin origin) {
         Stage stage = getStage(topic);
         if (origin.layoutId() == layoutId) {
+            if (!stage.isConfirmed || limitDepth(origin.depth()) > stage.depth) {
+                listener.run();
+            }
             stage.isConfirmed = true;
             stage.depth = Math.max(stage.depth, limitDepth(origin.depth()));
             return limitDepth(origin.depth());
         }
         if (stage.depth == 0) {
             stage.depth = limitDepth(origin.depth() + (origin.layoutId() == StageOrigin.NO_LAYOUT ? 0 : maxIncrease));
+            listener.run();
         }
         return stage.depth;
     }
@@ -147,20 +200,17 @@ final class StageDepths {
                 Integer.toString(layoutId),
                 Integer.toString(layout.maxDepth()),
                 String.join(",", layout.waitingSources())));
-        stages.forEach((topic, stage) -> fields.add(topic + "," + stage.depth + (stage.isConfirmed ? ",1" : ",0")));
+        stages.forEach((topic, stage) -> {
+            List<String> parts = new ArrayList<>(List.of(topic, Integer.toString(stage.depth), stage.isConfirmed ? "1" : "0"));
+            parts.addAll(lookups.getProcessor(topic).getStoreNames());
+            fields.add(String.join(",", parts));
+        });
         attributes.put(ATTRIBUTE_NAME, String.join(";", fields));
     }
 
-    private void moveProvisionalStages(int formerDepth, int depth) {
-        List<String> topics = listProvisionalStages(formerDepth);
-        topics.forEach(topic -> getStage(topic).depth = depth);
-        clocks.moveHandlers(topics, formerDepth, depth);
-    }
-
-    private List<String> listProvisionalStages(int depth) {
-        return stages.keySet().stream()
-                .filter(topic -> findProvisionalDepth(topic) == depth)
-                .toList();
+    private void moveStage(String topic, int depth) {
+        clocks.moveHandlers(List.of(topic), getStage(topic).depth, depth);
+        getStage(topic).depth = depth;
     }
 
     private Stage getStage(String topic) {

@@ -52,6 +52,7 @@ final class StageOrder {
     private final HeldSources heldSources;
     private final SharedTime sharedTime;
     private final StageDepths depths;
+    private final DepthInference inference;
     private final List<MergeGroup> sourceGroups = new ArrayList<>();
     private final List<StageLevel> levels = new ArrayList<>();
     private final Map<MergeGroup, Step> steps = new LinkedHashMap<>();
@@ -63,6 +64,7 @@ final class StageOrder {
     private final Deque<InputRunner<?, ?>> unprobedSources = new ArrayDeque<>();
 
     private boolean mayHaveMovedStages = true;
+    private boolean wereTablesAtDepth0;
     private long idleTimeMs;
 
     StageOrder(Application application, List<InputRunner<?, ?>> inputs, TaskScope scope, ExecutionContext context) {
@@ -96,8 +98,9 @@ final class StageOrder {
         scope.setSourceCalls(sourceCalls);
         scope.getTime().addDepths(countStageDepths(), context.progress());
         clocks.setUnwrittenDepth(hasTimedSourceAtDepth0() && !hasSource(InputMode.UNTIMED) ? 0 : 1);
-        depths = new StageDepths(layout, listTopics(inputs.stream()), clocks, context.progress());
+        depths = new StageDepths(layout, listTopics(inputs.stream()), clocks, scope.getLookups(), context.progress());
         scope.setStageDepths(depths);
+        inference = new DepthInference(application, inputs, this::findSourceDepth, depths, scope);
         sharedTime = new SharedTime(countFeedingDepths(), listTopics(inputs.stream()), this::findLocalTimeMs, context);
 
         addSourceGroup(new MergeGroup(
@@ -139,6 +142,7 @@ final class StageOrder {
         for (InputRunner<?, ?> source : sources) {
             KeyValueSpec<?, ?> table = source.getBinding().findMaterializedStore();
             if (table != null && source.getMode() == InputMode.MERGED) {
+                scope.getLookups().excludeStore(table.name());
                 inputsByStore
                         .computeIfAbsent(StoreLayout.getName(table), name -> new ArrayList<>())
                         .add(source);
@@ -252,6 +256,13 @@ final class StageOrder {
                                 : 0));
     }
 
+    private int findSourceDepth(String topic) {
+        if (listTopics(stages.stream()).contains(topic)) {
+            return LookupGraph.UNKNOWN_DEPTH;
+        }
+        return listTopics(streamSources(1)).contains(topic) && !tableDepth.isAtDepth0() ? 1 : 0;
+    }
+
     private boolean isMergedBesideIndependentSource(InputRunner<?, ?> source) {
         return hasIndependentSource && source.getMode() == InputMode.MERGED;
     }
@@ -291,16 +302,37 @@ final class StageOrder {
         return bufferedStages;
     }
 
-    /** Does one step of {@code group}, and returns its units of work. */
-    long runStep(MergeGroup group, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
-        if (!abandonedStages.isEmpty()) {
-            discardAbandonedRecord();
-            return 1;
-        }
+    /** Does one step of finding the depths, which precedes every call of a processor or handler. Returns whether it did. */
+    boolean prepareDepths(Scheduler dueWork) {
         if (!unprobedSources.isEmpty()) {
             clocks.setDepth(0);
             unprobedSources.getFirst().probeFactory();
             unprobedSources.removeFirst();
+            return true;
+        }
+        if (wereTablesAtDepth0 != tableDepth.isAtDepth0()) {
+            wereTablesAtDepth0 = tableDepth.isAtDepth0();
+            inference.invalidateDepths();
+        }
+        if (!inference.runStep(dueWork)) {
+            return false;
+        }
+        mayHaveMovedStages = true;
+        resetCycles();
+        return true;
+    }
+
+    private void resetCycles() {
+        List<Long> offsets = IntStream.range(0, stages.size())
+                .mapToObj(this::getProcessedOffset)
+                .toList();
+        levels.forEach(level -> level.resetCycle(offsets));
+    }
+
+    /** Does one step of {@code group}, and returns its units of work. */
+    long runStep(MergeGroup group, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
+        if (!abandonedStages.isEmpty()) {
+            discardAbandonedRecord();
             return 1;
         }
         long units = mayHaveMovedStages ? moveBufferedRecord() : 0;
@@ -315,10 +347,7 @@ final class StageOrder {
             for (int depth = 1; target > 0 && depth < levels.size(); depth++) {
                 StageBuffer buffer = levels.get(depth).getBuffer(index);
                 if (depth != target && !buffer.isEmpty()) {
-                    List<Long> offsets = IntStream.range(0, stages.size())
-                            .mapToObj(this::getProcessedOffset)
-                            .toList();
-                    levels.forEach(level -> level.resetCycle(offsets));
+                    resetCycles();
                     return TaskExecution.computeUnits(
                             buffer.moveFirst(levels.get(target).getBuffer(index)));
                 }
@@ -358,9 +387,8 @@ final class StageOrder {
             }
         }
         if (isTimedAtDepth0(source)
-                && dueWork.hasUnwrittenHandlerAboveDepth0(source.getChecks().getMergeTimeMs())) {
+                && dueWork.moveUnwrittenStoreToDepth0(source.getChecks().getMergeTimeMs())) {
             // At feature level 2 this record fired that handler, which its own input can have scheduled.
-            clocks.setUnwrittenDepth(0);
             return 1;
         }
         return sourceCalls.processRecord(source, dueWork, processRecord);

@@ -83,7 +83,7 @@ final class StreamClocks {
         }
     }
 
-    /** Sets the depth of the timers and windows that were written without a {@link StageOrder}, until their next write. */
+    /** Sets the depth of the timers and windows that were written without a {@link StageOrder}, unless one is inferred. */
     void setUnwrittenDepth(int value) {
         unwrittenDepth = value;
     }
@@ -138,12 +138,39 @@ final class StreamClocks {
         /** The time before the depth or its time last changed, so that no closed window opens again. */
         private long minTimeMs;
 
+        /** The depth that {@link DepthInference} has found for a store without {@link #writers}. */
+        private int inferredDepth = LookupGraph.UNKNOWN_DEPTH;
+
+        private boolean followsSources;
+
         int getHandlerDepth() {
-            return writerDepth == UNWRITTEN ? unwrittenDepth : writerDepth;
+            if (isUnwritten()) {
+                return followsSources ? 0 : unwrittenDepth;
+            }
+            return inferredDepth == LookupGraph.UNKNOWN_DEPTH ? writerDepth : inferredDepth;
         }
 
+        /** Returns whether neither a write nor a lookup has given the store a depth. */
         boolean isUnwritten() {
-            return writerDepth == UNWRITTEN;
+            return writerDepth == UNWRITTEN && inferredDepth == LookupGraph.UNKNOWN_DEPTH;
+        }
+
+        /** Gives the store depth 0 while it {@link #isUnwritten}. */
+        void followSources() {
+            followsSources = true;
+        }
+
+        boolean hasWriters() {
+            return !writers.isEmpty();
+        }
+
+        int getInferredDepth() {
+            return inferredDepth;
+        }
+
+        void setInferredDepth(int value) {
+            setWriterDepth(writerDepth);
+            inferredDepth = value;
         }
 
         long getHandlerTimeMs() {
@@ -157,8 +184,14 @@ final class StreamClocks {
         }
 
         void beginWrite() {
-            if (depth > writerDepth || (writers.isEmpty() && !cause.isEmpty())) {
+            if (cause.isEmpty()) {
+                // The depth of a handler without writers is itself unconfirmed.
+                minTimeMs = Math.max(minTimeMs, Math.min(getHandlerTimeMs(), getTimeMs(depth)));
+                return;
+            }
+            if (depth > writerDepth || writers.isEmpty()) {
                 setWriterDepth(depth);
+                inferredDepth = LookupGraph.UNKNOWN_DEPTH;
                 writers.clear();
             }
             if (depth == writerDepth) {
@@ -167,7 +200,7 @@ final class StreamClocks {
         }
 
         private void setWriterDepth(int value) {
-            minTimeMs = writerDepth == UNWRITTEN ? 0 : getHandlerTimeMs();
+            minTimeMs = writerDepth == UNWRITTEN ? minTimeMs : getHandlerTimeMs();
             writerDepth = value;
         }
     }

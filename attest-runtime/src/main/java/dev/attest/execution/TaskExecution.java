@@ -347,7 +347,7 @@ final class TaskExecution implements Execution {
 
     private long runStep(MergeGroup group, Scheduler dueWork) {
         try {
-            if (dueWork.runNextDue()) {
+            if ((stageOrder != null && stageOrder.prepareDepths(dueWork)) || dueWork.runNextDue()) {
                 return 1;
             }
             if (idleTargetMs > scope.getTime().getStreamTimeMs()) {
@@ -383,6 +383,7 @@ final class TaskExecution implements Execution {
         scope.beginRecord(input.getChecks());
         if (stageOrder != null) {
             scope.getTime().getClocks().setCause(Set.of(input.getTopic()));
+            scope.getLookups().replaceCaller(scope.getLookups().getProcessor(input.getTopic()));
         }
         boolean isRemoved;
         boolean isSample = queue.getPredictor().beginRecord();

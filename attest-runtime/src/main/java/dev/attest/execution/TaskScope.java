@@ -47,6 +47,7 @@ final class TaskScope implements TaskContext {
     private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final Map<String, Handover> handoversByTopic = new HashMap<>();
+    private final LookupGraph lookups = new LookupGraph();
     private final List<String> inputTopics;
     private final TypedStores stores;
     private final TaskTime time;
@@ -130,6 +131,7 @@ final class TaskScope implements TaskContext {
         String name = topic.resolveName(applicationId);
         for (Application.OutputBinding output : application.outputs()) {
             if (output.topic().resolveName(applicationId).equals(name)) {
+                lookups.recordOutput(name);
                 return outputs.openOutput(topic, createDestination(name, output.partitioning()));
             }
         }
@@ -159,11 +161,13 @@ final class TaskScope implements TaskContext {
 
     @Override
     public <K> Timers<K> getTimers(TimerSpec<K> spec) {
+        lookups.recordStore(spec.name());
         return stores.openTimers(spec);
     }
 
     @Override
     public <K, V> WindowStore<K, V> getWindowStore(WindowSpec<K, V> spec) {
+        lookups.recordStore(spec.name());
         return stores.openWindowStore(spec);
     }
 
@@ -204,6 +208,7 @@ final class TaskScope implements TaskContext {
     /** Follows each record and each due entry, whatever its outcome. */
     void endStep() {
         currentInput = null;
+        lookups.replaceCaller(null);
         answeredWait = null;
         time.endRecord();
     }
@@ -216,7 +221,12 @@ final class TaskScope implements TaskContext {
         stageDepths = depths;
     }
 
+    LookupGraph getLookups() {
+        return lookups;
+    }
+
     private void recordLookup(StoreSpec store) {
+        lookups.recordStore(store.name());
         if (handlerLookups != null) {
             handlerLookups.add(store.name());
         } else if (sourceCalls != null) {
@@ -361,10 +371,15 @@ final class TaskScope implements TaskContext {
     }
 
     /** Calls a user's factory. If it throws, the task halts. */
-    <T> T callFactory(Function<TaskContext, T> factory, String subject) {
-        return callReadOnly(
+    <T> T callFactory(Function<TaskContext, T> factory, String subject, LookupGraph.Caller caller) {
+        LookupGraph.Caller previous = lookups.replaceCaller(caller);
+        try {
+            return callReadOnly(
                 () -> Objects.requireNonNull(factory.apply(this), "the factory returned null"),
                 () -> "creating the " + subject);
+        } finally {
+            lookups.replaceCaller(previous);
+        }
     }
 
     /** Calls user code that may not write. If it throws, the task halts. */

@@ -1,0 +1,143 @@
+package dev.attest.execution;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stores and outputs that each processor and handler has looked up. A definition does not name them, and they give the
+ * depth of a stage or a handler that no record has confirmed yet ({@code journal/depth-from-lookups.md}).
+ */
+final class LookupGraph {
+    static final int UNKNOWN_DEPTH = -1;
+
+    /** The processor of one input, or the handler of one store. */
+    static final class Caller {
+        private final String name;
+        private final boolean isHandler;
+        private final Set<String> storeNames = new TreeSet<>();
+        private final Set<String> outputTopics = new HashSet<>();
+
+        private Caller(String name, boolean isHandler) {
+            this.name = name;
+            this.isHandler = isHandler;
+            if (isHandler) {
+                storeNames.add(name);
+            }
+        }
+
+        Set<String> getStoreNames() {
+            return storeNames;
+        }
+    }
+
+    private final Map<String, Caller> processors = new LinkedHashMap<>();
+    private final Map<String, Caller> handlers = new LinkedHashMap<>();
+    private final Set<String> versionedStoreNames = new HashSet<>();
+    private @Nullable Caller currentCaller;
+    private Runnable listener = () -> {};
+
+    Caller getProcessor(String topic) {
+        return processors.computeIfAbsent(topic, name -> new Caller(name, /* isHandler= */ false));
+    }
+
+    Caller getHandler(String storeName) {
+        return handlers.computeIfAbsent(storeName, name -> new Caller(name, /* isHandler= */ true));
+    }
+
+    /** Attributes the following lookups to {@code caller}, and returns the previous one. */
+    @Nullable
+    Caller replaceCaller(@Nullable Caller caller) {
+        Caller previous = currentCaller;
+        currentCaller = caller;
+        return previous;
+    }
+
+    /** {@code action} follows each caller's first lookup of a store or an output. */
+    void setListener(Runnable action) {
+        listener = action;
+    }
+
+    /** Ignores the lookups of a {@link VersionedTable}, which any depth can read. */
+    void excludeStore(String storeName) {
+        versionedStoreNames.add(storeName);
+    }
+
+    void recordStore(String storeName) {
+        if (currentCaller != null
+                && !versionedStoreNames.contains(storeName)
+                && currentCaller.storeNames.add(storeName)) {
+            listener.run();
+        }
+    }
+
+    void recordOutput(String topic) {
+        if (currentCaller != null && currentCaller.outputTopics.add(topic)) {
+            listener.run();
+        }
+    }
+
+    /** Returns whether {@code caller} has looked up an output, and no stage. */
+    boolean hasOnlyFinalOutputs(Caller caller) {
+        return !caller.outputTopics.isEmpty() && Collections.disjoint(caller.outputTopics, processors.keySet());
+    }
+
+    /**
+     * Returns the depth of {@code caller}, or {@link #UNKNOWN_DEPTH}. A stage follows the callers that write to it, and a
+     * handler has the depth of those that use its store. Otherwise either has that of the inputs with which it shares a store.
+     *
+     * @param knownDepths gives the depth of a source or a confirmed stage, and else {@link #UNKNOWN_DEPTH}
+     */
+    int inferDepth(Caller caller, ToIntFunction<String> knownDepths) {
+        return inferDepth(caller, knownDepths, new HashMap<>());
+    }
+
+    private int inferDepth(Caller caller, ToIntFunction<String> knownDepths, Map<Caller, Integer> visitedDepths) {
+        int depth = caller.isHandler ? UNKNOWN_DEPTH : knownDepths.applyAsInt(caller.name);
+        Integer visitedDepth = visitedDepths.putIfAbsent(caller, depth);
+        if (visitedDepth != null || depth != UNKNOWN_DEPTH) {
+            return visitedDepth == null ? depth : visitedDepth;
+        }
+        ToIntFunction<List<Caller>> findMaxDepth = callers -> callers.stream()
+                .mapToInt(other -> inferDepth(other, knownDepths, visitedDepths))
+                .reduce(UNKNOWN_DEPTH, Math::max);
+        // A stage in a cycle can have records of any depth.
+        if (caller.isHandler || !isReachable(caller, caller, new HashSet<>())) {
+            depth = findMaxDepth.applyAsInt(listWriters(caller));
+        }
+        if (depth == UNKNOWN_DEPTH) {
+            depth = findMaxDepth.applyAsInt(
+                    listCallers(other -> !Collections.disjoint(other.storeNames, caller.storeNames)));
+            depth = depth == 0 && !caller.isHandler ? UNKNOWN_DEPTH : depth;
+        } else if (!caller.isHandler) {
+            depth++;
+        }
+        visitedDepths.put(caller, depth);
+        return depth;
+    }
+
+    private boolean isReachable(Caller source, Caller target, Set<Caller> visited) {
+        return visited.add(target)
+                && listWriters(target).stream()
+                        .anyMatch(writer -> writer.equals(source) || isReachable(source, writer, visited));
+    }
+
+    private List<Caller> listWriters(Caller target) {
+        return listCallers(caller -> (target.isHandler ? caller.storeNames : caller.outputTopics).contains(target.name));
+    }
+
+    private List<Caller> listCallers(Predicate<Caller> filter) {
+        return Stream.concat(processors.values().stream(), handlers.values().stream())
+                .filter(filter)
+                .toList();
+    }
+}
