@@ -28,6 +28,7 @@ final class DepthInference {
     private final Deque<InputRunner<?, ?>> unprobedInputs;
     private @Nullable Scheduler scheduler;
     private boolean hasNewEvidence = true;
+    private boolean needsMergeDepths;
 
     /** {@code sourceDepths} gives {@link LookupGraph#UNKNOWN_DEPTH} for the topic of a stage. */
     DepthInference(
@@ -47,8 +48,10 @@ final class DepthInference {
                 .toList();
         handlerStoreNames = Stream.concat(
                         windowStoreNames.stream(),
-                        application.timers().stream().map(binding -> binding.spec().name()))
+                        application.timers().stream()
+                                .map(binding -> binding.spec().name()))
                 .toList();
+        needsMergeDepths = clocks.getMaxDepth() > 1;
         lookups.setListener(this::checkCurrentCall);
         depths.setListener(this::invalidateDepths);
     }
@@ -61,7 +64,7 @@ final class DepthInference {
     /** Does one step that must precede all other work, and returns whether there was one. */
     boolean runStep(Scheduler dueWork) {
         scheduler = dueWork;
-        hasNewEvidence = hasNewEvidence && hasUnconfirmedDepth(dueWork);
+        hasNewEvidence = hasNewEvidence && (needsMergeDepths || hasUnconfirmedDepth(dueWork));
         if (!hasNewEvidence) {
             return false;
         }
@@ -72,6 +75,11 @@ final class DepthInference {
             unprobedInputs.removeFirst();
             return true;
         }
+        if (needsMergeDepths) {
+            // Only factories have run so far, so all tasks and executions get the same result.
+            depths.setMergeDepths(topic -> lookups.inferMergeDepth(lookups.getProcessor(topic), sourceDepths));
+            needsMergeDepths = false;
+        }
         List<Runnable> moves = listMoves(dueWork);
         moves.forEach(Runnable::run);
         depths.completeLayoutChange();
@@ -81,14 +89,17 @@ final class DepthInference {
 
     private void checkCurrentCall() {
         hasNewEvidence = true;
-        if (scheduler != null && unprobedInputs.isEmpty() && !listMoves(scheduler).isEmpty()) {
+        if (scheduler != null
+                && unprobedInputs.isEmpty()
+                && !listMoves(scheduler).isEmpty()) {
             // The call runs to its end, which shows its other lookups.
             var unused = scope.getTransaction().interruptCall(repetition);
         }
     }
 
     private boolean hasUnconfirmedDepth(Scheduler dueWork) {
-        return !depths.listProvisionalStages().isEmpty() || !listUnconfirmedStores(dueWork).isEmpty();
+        return !depths.listProvisionalStages().isEmpty()
+                || !listUnconfirmedStores(dueWork).isEmpty();
     }
 
     private List<String> listUnconfirmedStores(Scheduler dueWork) {
@@ -121,7 +132,8 @@ final class DepthInference {
         int depth = lookups.inferDepth(handler, this::findInputDepth);
         // The highest depth is never early, and a call that such a handler must precede looks up one of its stores.
         boolean canWait = lookups.hasOnlyFinalOutputs(handler)
-                && (windowStoreNames.contains(storeName) || handler.getStoreNames().size() > 1);
+                && (windowStoreNames.contains(storeName)
+                        || handler.getStoreNames().size() > 1);
         return depth == UNKNOWN_DEPTH && canWait ? clocks.getMaxDepth() : Math.min(depth, clocks.getMaxDepth());
     }
 

@@ -197,7 +197,10 @@ final class InputRunner<K, V> {
 
     private Processor<K, V> getProcessor() {
         if (processor == null) {
-            processor = scope.callFactory(binding.factory(), "processor of topic " + topic, scope.getLookups().getProcessor(topic));
+            processor = scope.callFactory(
+                    binding.factory(),
+                    "processor of topic " + topic,
+                    scope.getLookups().getProcessor(topic));
         }
         return processor;
     }

@@ -125,6 +125,25 @@ final class LookupGraph {
         return depth;
     }
 
+    /**
+     * Returns the depth at which {@code stage} must merge the records of writers of different depths. Returns 0 if it has no
+     * such writers, or if that depth would separate it from another stage with which it shares a store.
+     */
+    int inferMergeDepth(Caller stage, ToIntFunction<String> sourceDepths) {
+        var writerDepths = listWriters(stage).stream()
+                .mapToInt(writer -> inferDepth(writer, sourceDepths))
+                .filter(depth -> depth != UNKNOWN_DEPTH)
+                .summaryStatistics();
+        if (writerDepths.getMin() >= writerDepths.getMax() || isReachable(stage, stage, new HashSet<>())) {
+            return 0;
+        }
+        boolean sharesWithLowerDepth = processors.values().stream()
+                .filter(other -> !Collections.disjoint(other.storeNames, stage.storeNames))
+                .mapToInt(other -> inferDepth(other, sourceDepths))
+                .anyMatch(depth -> depth > 0 && depth <= writerDepths.getMax());
+        return sharesWithLowerDepth ? 0 : writerDepths.getMax() + 1;
+    }
+
     private boolean isReachable(Caller source, Caller target, Set<Caller> visited) {
         return visited.add(target)
                 && listWriters(target).stream()
@@ -132,7 +151,8 @@ final class LookupGraph {
     }
 
     private List<Caller> listWriters(Caller target) {
-        return listCallers(caller -> (target.isHandler ? caller.storeNames : caller.outputTopics).contains(target.name));
+        return listCallers(
+                caller -> (target.isHandler ? caller.storeNames : caller.outputTopics).contains(target.name));
     }
 
     private List<Caller> listCallers(Predicate<Caller> filter) {

@@ -107,7 +107,8 @@ final class Scheduler {
         return true;
     }
 
-    private <T> T createHandler(Function<TaskContext, T> factory, String subject, LookupGraph.Caller caller, Set<String> lookups) {
+    private <T> T createHandler(
+            Function<TaskContext, T> factory, String subject, LookupGraph.Caller caller, Set<String> lookups) {
         scope.setHandlerLookups(lookups);
         try {
             return scope.callFactory(factory, subject, caller);
@@ -173,7 +174,9 @@ final class Scheduler {
 
     /** Returns whether the store of {@code clock} has a timer or a window. */
     boolean hasEntries(StreamClocks.HandlerClock clock) {
-        return handlerQueues.stream().anyMatch(queue -> queue.clock().equals(clock) && queue.entries().peekKey() != null);
+        return handlerQueues.stream()
+                .anyMatch(
+                        queue -> queue.clock().equals(clock) && queue.entries().peekKey() != null);
     }
 
     private void beginHandlerCall(StreamClocks.HandlerClock clock, LookupGraph.Caller caller) {

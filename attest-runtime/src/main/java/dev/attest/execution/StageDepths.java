@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +33,9 @@ final class StageDepths {
     private static final class Stage {
         /** The highest depth of its records, or 0 before the first. */
         private int depth;
+
+        /** The lowest depth for its records. See {@link LookupGraph#inferMergeDepth}. */
+        private int mergeDepth;
 
         private boolean isConfirmed;
 
@@ -73,7 +77,9 @@ final class StageDepths {
             if (stage != null) {
                 stage.depth = Integer.parseInt(parts[1]);
                 stage.isConfirmed = parts[2].equals("1");
-                lookups.getProcessor(parts[0]).getStoreNames().addAll(List.of(parts).subList(FIRST_STORE_PART, parts.length));
+                lookups.getProcessor(parts[0])
+                        .getStoreNames()
+                        .addAll(List.of(parts).subList(FIRST_STORE_PART, parts.length));
             }
         }
         clocks.retainWriters(inputs);
@@ -163,7 +169,7 @@ final class StageDepths {
      */
     boolean correctDepth(String topic, StageOrigin origin, Predicate<String> hasBufferedRecords) {
         int formerDepth = findProvisionalDepth(topic);
-        int depth = limitDepth(origin.depth());
+        int depth = computeDepth(topic, origin);
         if (formerDepth == 0 || formerDepth == depth || origin.layoutId() != layoutId) {
             return false;
         }
@@ -180,18 +186,28 @@ final class StageDepths {
     int assignDepth(String topic, StageOrigin origin) {
         Stage stage = getStage(topic);
         if (origin.layoutId() == layoutId) {
-            if (!stage.isConfirmed || limitDepth(origin.depth()) > stage.depth) {
+            if (!stage.isConfirmed || computeDepth(topic, origin) > stage.depth) {
                 listener.run();
             }
             stage.isConfirmed = true;
-            stage.depth = Math.max(stage.depth, limitDepth(origin.depth()));
-            return limitDepth(origin.depth());
+            stage.depth = Math.max(stage.depth, computeDepth(topic, origin));
+            return computeDepth(topic, origin);
         }
         if (stage.depth == 0) {
             stage.depth = limitDepth(origin.depth() + (origin.layoutId() == StageOrigin.NO_LAYOUT ? 0 : maxIncrease));
             listener.run();
         }
         return stage.depth;
+    }
+
+    void setMergeDepths(ToIntFunction<String> mergeDepths) {
+        stages.forEach((topic, stage) -> stage.mergeDepth = mergeDepths.applyAsInt(topic));
+    }
+
+    /** Returns the source ID for a {@link StageBuffer}. Each depth of a task is a source, because a lower one can run ahead. */
+    long computeSourceId(String topic, StageOrigin origin) {
+        long addedDepth = origin.layoutId() == layoutId ? Math.max(0, getStage(topic).mergeDepth - origin.depth()) : 0;
+        return origin.sourceId() | (addedDepth << (Long.SIZE - Byte.SIZE));
     }
 
     void saveAttribute(Map<String, String> attributes) {
@@ -201,11 +217,16 @@ final class StageDepths {
                 Integer.toString(layout.maxDepth()),
                 String.join(",", layout.waitingSources())));
         stages.forEach((topic, stage) -> {
-            List<String> parts = new ArrayList<>(List.of(topic, Integer.toString(stage.depth), stage.isConfirmed ? "1" : "0"));
+            List<String> parts =
+                    new ArrayList<>(List.of(topic, Integer.toString(stage.depth), stage.isConfirmed ? "1" : "0"));
             parts.addAll(lookups.getProcessor(topic).getStoreNames());
             fields.add(String.join(",", parts));
         });
         attributes.put(ATTRIBUTE_NAME, String.join(";", fields));
+    }
+
+    private int computeDepth(String topic, StageOrigin origin) {
+        return limitDepth(Math.max(origin.depth(), getStage(topic).mergeDepth));
     }
 
     private void moveStage(String topic, int depth) {

@@ -375,8 +375,8 @@ final class TaskScope implements TaskContext {
         LookupGraph.Caller previous = lookups.replaceCaller(caller);
         try {
             return callReadOnly(
-                () -> Objects.requireNonNull(factory.apply(this), "the factory returned null"),
-                () -> "creating the " + subject);
+                    () -> Objects.requireNonNull(factory.apply(this), "the factory returned null"),
+                    () -> "creating the " + subject);
         } finally {
             lookups.replaceCaller(previous);
         }

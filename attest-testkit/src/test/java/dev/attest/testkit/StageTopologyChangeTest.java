@@ -33,6 +33,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares a run with an upgrade to feature level 3, or with a new topology, to the run without that change.
@@ -74,7 +75,8 @@ class StageTopologyChangeTest {
     static List<Scenario> listScenarios() {
         List<Scenario> scenarios = new ArrayList<>();
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            for (String topology : Stream.concat(FLAT_TOPOLOGIES.stream(), OTHER_TOPOLOGIES.stream()).toList()) {
+            for (String topology : Stream.concat(FLAT_TOPOLOGIES.stream(), OTHER_TOPOLOGIES.stream())
+                    .toList()) {
                 for (Lookup lookup : Lookup.values()) {
                     // MissingEvidenceTest has the known issue of the other upgrades.
                     if (lookup == Lookup.IN_FACTORY || FLAT_TOPOLOGIES.contains(topology)) {
@@ -109,14 +111,31 @@ class StageTopologyChangeTest {
     @MethodSource("listScenarios")
     void changeKeepsTheResults(Scenario scenario) {
         boolean isUpgrade = scenario.before().equals(scenario.after());
+        long inputSeed = scenario.seed() + 31L * scenario.after().hashCode();
 
-        var expected = new Run(scenario).collectResults(scenario.before(), /* isUpgrade= */ false);
-        var actual = new Run(scenario).collectResults(scenario.after(), isUpgrade);
+        var expected = new Run(scenario, inputSeed).collectResults(scenario.before(), /* isUpgrade= */ false);
+        var actual = new Run(scenario, inputSeed).collectResults(scenario.after(), isUpgrade);
 
         assertThat(expected.toString()).contains("reminder", "count");
         assertThat(actual.keySet()).as("%s", scenario).isEqualTo(expected.keySet());
-        expected.forEach((key, results) ->
-                assertThat(actual.get(key)).as("%s", scenario).isEqualTo(results));
+        expected.forEach(
+                (key, results) -> assertThat(actual.get(key)).as("%s", scenario).isEqualTo(results));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MERGED:b:forward:x", "UNTIMED:b:forward:y stage:y:forward:x"})
+    void stageMergesWritersOfDifferentDepths(String secondWriter) {
+        String firstWriter = "UNTIMED:a:forward:x stage:x:track:s ";
+        String reference = firstWriter + "UNTIMED:b:forward:x";
+        String topology = firstWriter + secondWriter;
+        for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
+            var expected = new Run(new Scenario(reference, reference, Lookup.IN_FACTORY, seed), seed)
+                    .collectResults(reference, /* isUpgrade= */ false);
+            var actual = new Run(new Scenario(topology, topology, Lookup.IN_FACTORY, seed), seed)
+                    .collectResults(topology, /* isUpgrade= */ false);
+
+            assertThat(actual).as("results of seed %d", seed).isEqualTo(expected);
+        }
     }
 
     private static final class Run {
@@ -126,9 +145,9 @@ class StageTopologyChangeTest {
         private long timeMs;
         private boolean areStagesBlocked;
 
-        Run(Scenario scenario) {
+        Run(Scenario scenario, long inputSeed) {
             this.scenario = scenario;
-            random = new SplittableRandom(scenario.seed() + 31L * scenario.after().hashCode());
+            random = new SplittableRandom(inputSeed);
             Stream<String> stages =
                     Stream.of("p", "x", "y", "z").map(name -> createStage(name).resolveName(TestDriver.APPLICATION_ID));
             deployment = new Deployment(
@@ -179,7 +198,13 @@ class StageTopologyChangeTest {
         private void sendRandomRecords() {
             for (int count = random.nextInt(1, 12); count > 0; count--) {
                 timeMs += random.nextInt(4) == 0 ? 2 * PERIOD_MS : 3;
-                sendRecord(random.nextBoolean() ? "a" : "b", random.nextInt(KEY_COUNT), "order", "receipt", "receipt", "tick");
+                sendRecord(
+                        random.nextBoolean() ? "a" : "b",
+                        random.nextInt(KEY_COUNT),
+                        "order",
+                        "receipt",
+                        "receipt",
+                        "tick");
             }
         }
 
@@ -208,10 +233,11 @@ class StageTopologyChangeTest {
                 Topic<String, String> target = fields.length > 4 ? createStage(fields[4]) : OUTPUT;
                 Function<TaskContext, Processor<String, String>> factory = switch (fields[2]) {
                     case "forward" -> task -> createForwarder(task, createStage(fields[3]));
-                    case "join" -> task -> {
-                        var unused = task.getKeyValueStore(createOrderSpec(fields[3]));
-                        return createForwarder(task, target);
-                    };
+                    case "join" ->
+                        task -> {
+                            var unused = task.getKeyValueStore(createOrderSpec(fields[3]));
+                            return createForwarder(task, target);
+                        };
                     case "track" -> task -> createTracker(task, fields[3], target, fields[0].equals("stage"));
                     default -> task -> record -> {};
                 };
@@ -248,13 +274,16 @@ class StageTopologyChangeTest {
                 if (value.equals("tick")) {
                     return;
                 }
-                String result = value + " at " + record.getTimestampMs() + " after " + orders.get().get(key);
+                String result = value + " at " + record.getTimestampMs() + " after "
+                        + orders.get().get(key);
                 if (value.equals("receipt")) {
                     orders.get().delete(key);
                 } else {
                     orders.get().put(key, value);
                     timers.get().schedule(key, record.getTimestampMs() + PERIOD_MS);
-                    result += windows.get().update(key, record.getTimestampMs(), () -> 0L, count -> count + 1) ? "" : " late";
+                    result += windows.get().update(key, record.getTimestampMs(), () -> 0L, count -> count + 1)
+                            ? ""
+                            : " late";
                 }
                 output.get().emit(key, name + "/" + key + " " + result);
             };
@@ -281,8 +310,8 @@ class StageTopologyChangeTest {
                     })
                     .addWindows(createWindowSpec(name), task -> {
                         var output = prepareLookup(() -> task.getOutput(target));
-                        return (key, window, count) ->
-                                output.get().emit(key, name + "-windows/" + key + " count " + count + " from " + window.startMs());
+                        return (key, window, count) -> output.get()
+                                .emit(key, name + "-windows/" + key + " count " + count + " from " + window.startMs());
                     });
         }
 
