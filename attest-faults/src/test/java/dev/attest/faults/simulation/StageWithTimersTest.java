@@ -9,6 +9,7 @@ import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
+import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
@@ -113,17 +114,48 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("order of the timer")
+    @KnownBug("order of two depths")
+    void stageMergesWritersOfDifferentDepthsThatLookItUpPerCall() {
+        TestDriver driver = new TestDriver(createTimerBuilder(OUTPUT)
+                .addInput(INPUT, InputMode.UNTIMED, StageWithTimersTest::forwardWithLookupPerCall)
+                .addInput(ROWS, InputMode.MERGED, StageWithTimersTest::forwardWithLookupPerCall)
+                .build());
+        driver.send(ROWS, "key", "early", 1);
+        driver.send(INPUT, "key", "late", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getValue)
+                .hasSize(2)
+                .as("order of two depths")
+                .containsExactly("early", "late");
+    }
+
+    @Test
     void timerOfAnIdleTaskPrecedesLaterRecordsOfAnAddedStage() {
+        assertTimerOfAnIdleTaskPrecedesAnAddedStage(Processors.forward(STAGE));
+    }
+
+    @Test
+    @KnownBug("order of the timer")
+    void timerOfAnIdleTaskPrecedesAnAddedStageWithLookupsPerCall() {
+        assertTimerOfAnIdleTaskPrecedesAnAddedStage(StageWithTimersTest::forwardWithLookupPerCall);
+    }
+
+    private static Processor<String, String> forwardWithLookupPerCall(TaskContext task) {
+        return record -> task.getOutput(STAGE).emit(record.getKey(), record.getValue());
+    }
+
+    private static void assertTimerOfAnIdleTaskPrecedesAnAddedStage(
+            Function<TaskContext, Processor<String, String>> sourceFactory) {
         TestDriver driver = new TestDriver(
                 createTimerBuilder(OUTPUT)
-                        .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                        .addInput(INPUT, InputMode.UNTIMED, sourceFactory)
                         .build(),
                 2);
         driver.send(INPUT, "key", "first", 0);
         assertThat(driver.readOutput(OUTPUT)).hasSize(1);
         driver.crashAndUpgrade(createTimerBuilder(ADDED_STAGE)
-                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addInput(INPUT, InputMode.UNTIMED, sourceFactory)
                 .addRepartition(ADDED_STAGE, Processors.forward(OUTPUT))
                 .build());
         int timerPartition = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), 2);
