@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Open.** With a timed source, either depth can be the writer. Depth 0 lets that source run ahead, as at level 2, until the store's next write. A higher depth would make the source's own timers late, which were right at level 2. For the same reason, the timers of a second stage have the depth of the first.
+**Open.** [Lookups](depth-from-lookups.md) now take precedence over this rule. Without them, and with a timed source, either depth can be the writer. Depth 0 lets that source run ahead, as at level 2, until the store's next write. A higher depth would make the source's own timers late, which were right at level 2. For the same reason, the timers of a second stage have the depth of the first.

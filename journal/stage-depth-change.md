@@ -12,4 +12,4 @@
 
 **Cost.** 4 bytes in each stage record. After a rollback, a stage that stays at its depth can see its stream time go back to that of the moved one.
 
-**Open.** Both have a test in `StageWithTimersTest`. A processor's choice of stage is invisible in the definition, and a stage can have records of several depths in one version, so such a change is not detected. An idle task cannot tell whether an added stage precedes or follows its own. It assumes the former, which is new with this fix: the opposite would fire timers early under any load.
+**Open.** Both have a test in `StageWithTimersTest`. A processor's choice of stage is invisible in the definition, and a stage can have records of several depths in one version, so such a change is not detected. Without [lookups](depth-from-lookups.md), an idle task cannot tell whether an added stage precedes or follows its own. It assumes the former, which is new with this fix: the opposite would fire timers early under any load.
