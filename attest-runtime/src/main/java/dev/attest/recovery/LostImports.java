@@ -1,8 +1,12 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.PublishedCommit;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
@@ -13,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * in a state, and they have no results, so no comparison with the output shows that a state lacks them.
  */
 record LostImports(DamagedLog log, TopicPartition partition) {
+    /** The order in which positions were read. A partition reuses the offsets of a lost tail, but in a later leader epoch. */
+    private static final Comparator<InputPosition> READ_ORDER =
+            Comparator.comparingInt(InputPosition::leaderEpoch).thenComparingLong(InputPosition::offset);
+
     /** Returns null for a job without an import topic. */
     static @Nullable LostImports forTask(DamagedLog log, int partition) {
         TaskImports imports = TaskImports.findImports(log, partition, InputProgress.INITIAL);
@@ -26,7 +34,9 @@ record LostImports(DamagedLog log, TopicPartition partition) {
 
     /** Returns whether {@code disk}, a position in a lost part of the topic, continues {@code logged}, and no commit is ahead of it there. */
     boolean continuesPosition(InputPosition disk, InputPosition logged) {
-        if (disk.leaderEpoch() < logged.leaderEpoch() || disk.offset() < findCommittedLostOffset()) {
+        if (disk.leaderEpoch() < logged.leaderEpoch()
+                || listCommittedLostPositions().stream()
+                        .anyMatch(committed -> READ_ORDER.compare(committed, disk) > 0)) {
             return false;
         }
         // Without an exact divergence, the topic has no record of the disk's epoch, and a fork would have a later
@@ -38,13 +48,42 @@ record LostImports(DamagedLog log, TopicPartition partition) {
     }
 
     /**
-     * Returns whether {@code disk} has imports that neither the topic nor a commit of the changelog has.
+     * Returns the position of {@code disk} if it has imports that neither the topic nor a commit has, or else null.
      *
      * @param isSameChangelog whether the disk is from the current changelog, which decides for a position without a topic ID
      */
-    boolean isOnlyCopy(InputProgress disk, boolean isSameChangelog) {
+    @Nullable
+    InputPosition findUncommittedPosition(InputProgress disk, boolean isSameChangelog) {
         InputPosition position = findLostPosition(disk, isSameChangelog);
-        return position != null && position.offset() > findCommittedLostOffset();
+        return position == null || isCommitted(position) ? null : position;
+    }
+
+    /** Returns whether a commit of the changelog has the imports before the lost {@code position}. */
+    boolean isCommitted(InputPosition position) {
+        return listCommittedLostPositions().stream().anyMatch(committed -> coversPosition(committed, position));
+    }
+
+    /** Returns whether {@code progress} has the imports of every disk that a set-aside has kept. */
+    boolean coversNotedImports(InputProgress progress) {
+        InputPosition position = findLostPosition(progress, true);
+        return position != null
+                && HaltNote.listLostImports(log, partition.partition()).stream()
+                        .allMatch(noted -> coversPosition(position, noted));
+    }
+
+    /** Returns whether {@code later} is at or after {@code earlier} in one lost history. */
+    private boolean coversPosition(InputPosition later, InputPosition earlier) {
+        if (later.leaderEpoch() < earlier.leaderEpoch() || later.offset() < earlier.offset()) {
+            return false;
+        }
+        if (later.leaderEpoch() == earlier.leaderEpoch() || earlier.leaderEpoch() < 0) {
+            return true;
+        }
+        // One history has one point of divergence.
+        InputPosition laterDivergence = InputProbe.findFirstUnread(log, partition, later);
+        InputPosition earlierDivergence = InputProbe.findFirstUnread(log, partition, earlier);
+        return laterDivergence == null
+                || (earlierDivergence != null && earlierDivergence.offset() == laterDivergence.offset());
     }
 
     /** Returns the position of {@code progress} if the topic has lost records before it, or else null. */
@@ -66,14 +105,45 @@ record LostImports(DamagedLog log, TopicPartition partition) {
         return publishedOffset != null
                         && findCurrentPosition(progress, true) != null
                         && publishedOffset > endOffset
-                        && publishedOffset > findCommittedLostOffset()
+                        && !coversPublishedOffset(publishedOffset)
                 ? "it had processed " + partition + " up to offset " + publishedOffset + ", which now ends at offset "
                         + endOffset
                 : null;
     }
 
-    /** Returns the highest lost position among the changelog's commits, or -1. It remains after a move of the position. */
-    private long findCommittedLostOffset() {
+    /**
+     * Returns whether the log's state had reached the consumer group's {@code offset} before its position was moved. That
+     * offset has no leader epoch. If it was published after the last resume, no position from before that resume covers it.
+     */
+    private boolean coversPublishedOffset(long offset) {
+        PublishedCommit published = PublishedCommit.streamCommits(log.waitForResult(
+                        "the consumer group's offsets",
+                        log.getSource().getLog().fetchPublishedOffsets(List.of(partition))))
+                .findAny()
+                .orElse(null);
+        HaltNote.StateSource source = HaltNote.findStateSource(log, partition.partition());
+        UUID topicId = log.getTopicId(partition.topic());
+        if (source != null
+                && source.topicIds().getOrDefault(partition.topic(), topicId).equals(topicId)) {
+            long sourceOffset = source.offsets().getOrDefault(partition.topic(), 0L);
+            // A later commit with a lower offset is of another history.
+            boolean mayBeLater = published != null
+                    && (!published.changelogId().equals(source.changelogId())
+                            || published.sequence() > source.sequence());
+            if (sourceOffset == offset || (sourceOffset > offset && !mayBeLater)) {
+                return true;
+            }
+        }
+        ControlRecord.Baseline baseline = log.getControl().getBaseline(partition.partition());
+        boolean isSuperseded = published != null && baseline != null && published.generation() < baseline.generation();
+        return listCommittedLostPositions().stream()
+                .anyMatch(committed -> published == null
+                        ? committed.offset() == offset
+                        : isSuperseded && committed.offset() >= offset);
+    }
+
+    /** Returns the commits' last lost position in each leader epoch. It remains after a move of the position. */
+    private List<InputPosition> listCommittedLostPositions() {
         Map<Integer, InputPosition> lastPositionsByEpoch = new HashMap<>();
         ChangelogSource source = log.getSource();
         source.readCommits(
@@ -93,9 +163,7 @@ record LostImports(DamagedLog log, TopicPartition partition) {
                 });
         return lastPositionsByEpoch.values().stream()
                 .filter(position -> InputProbe.hasLostRecords(log, partition, position))
-                .mapToLong(InputPosition::offset)
-                .max()
-                .orElse(-1);
+                .toList();
     }
 
     /** Returns null unless {@code progress} has a position in the topic's current ID. */

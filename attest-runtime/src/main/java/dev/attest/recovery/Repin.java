@@ -213,10 +213,18 @@ public final class Repin {
                 .orElse(formerIds);
         Set<HaltNote> notes = isRecreated
                 ? EnumSet.of(HaltNote.DIVERGED, HaltNote.IMPORT_ON_DISK)
-                : EnumSet.of(HaltNote.DIVERGED, HaltNote.UNVERIFIED, HaltNote.UNTRUNCATED, HaltNote.IMPORT_ON_DISK);
+                : EnumSet.of(
+                        HaltNote.DIVERGED,
+                        HaltNote.UNVERIFIED,
+                        HaltNote.UNTRUNCATED,
+                        HaltNote.IMPORT_ON_DISK,
+                        HaltNote.UNORDERED);
         notes.removeIf(note -> !note.isSet(log, partition));
-        ControlRecord halt =
-                new ControlRecord.Halt(partition, FormerTopicIds.appendIds(reason, ids) + HaltNote.formatNotes(notes));
+        ControlRecord halt = new ControlRecord.Halt(
+                partition,
+                FormerTopicIds.appendIds(reason, ids)
+                        + HaltNote.formatNotes(notes)
+                        + HaltNote.formatRetainedValues(log, partition, isRecreated));
         log.applyChange(
                 "halt task " + partition + ": " + reason,
                 () -> log.readBack(log.getControlWriter().append(halt)));
@@ -268,8 +276,13 @@ public final class Repin {
     }
 
     private static boolean isHaltedAsMirror(DamagedLog log, int partition) {
+        return hasMirrorHalt(log, partition) && !HaltNote.RESEEDED.isSet(log, partition);
+    }
+
+    /** Returns whether a repin has found mirrored commits, even if a reseed has followed. */
+    static boolean hasMirrorHalt(DamagedLog log, int partition) {
         ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
-        return halt != null && halt.reason().startsWith(MIRRORED_REASON) && !HaltNote.RESEEDED.isSet(log, partition);
+        return halt != null && halt.reason().startsWith(MIRRORED_REASON);
     }
 
     /** A mirrored commit names offsets of the former changelog, at which an owner would truncate this one. */

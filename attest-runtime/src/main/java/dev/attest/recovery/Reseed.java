@@ -12,6 +12,8 @@ import dev.attest.store.TaskReport;
 import dev.attest.store.TaskStore;
 import dev.attest.store.engine.TaskInspector;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,12 +21,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a disk's state to the changelog as a new rebuild start. A disk is used only if nothing newer is known, so
- * running this on every disk, in any order, leaves the newest state in the log.
+ * running this on every disk, in any order, leaves the newest state in the log, or fails for states without a {@link StateOrder}.
  */
 public final class Reseed {
     private static final int RECORD_BYTES = 4 << 20;
@@ -67,6 +68,7 @@ public final class Reseed {
     public static void writeCopies(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
         Repin.requirePinned(log);
         TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
+        List<Integer> unorderedTasks = new ArrayList<>();
         try (StateDirectory directory = log.getEnvironment().lockDirectory(path)) {
             for (int partition : partitions) {
                 completeInterruptedReseed(log, partition);
@@ -74,9 +76,12 @@ public final class Reseed {
                 if (content == null || !content.isComplete()) {
                     log.printLine("Task " + partition + ": skipped, because this disk has no complete, intact copy");
                 } else {
-                    writeCopy(log, partition, directory, content, policy);
+                    writeCopy(log, partition, directory, content, policy, unorderedTasks);
                 }
             }
+        }
+        if (!unorderedTasks.isEmpty()) {
+            throw StateOrder.createRefusal(unorderedTasks);
         }
     }
 
@@ -92,7 +97,12 @@ public final class Reseed {
     }
 
     private static void writeCopy(
-            DamagedLog log, int partition, StateDirectory directory, TaskReport.Content content, ResultPolicy policy) {
+            DamagedLog log,
+            int partition,
+            StateDirectory directory,
+            TaskReport.Content content,
+            ResultPolicy policy,
+            List<Integer> unorderedTasks) {
         log.getSource().useSchemaOf(partition, content.commit().header());
         CommitHeader last = log.findFinalCommit(partition);
         String missingSchema = policy.mayRepeat() ? null : log.describeMissingSchema(partition);
@@ -119,12 +129,14 @@ public final class Reseed {
                         && noted != null
                         && source.hash().equals(noted.hash())
                         && hasEqualProgress(progress, last.progress()));
-        String newer =
-                isAtLastCommit || policy.mayRepeat() ? null : findNewerProgress(log, partition, progress, source, last);
-        if (newer != null) {
-            log.printLine(
-                    "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)
-                            + " is not ahead of " + newer + ". If no disk is, --repeat-results accepts the newest one");
+        if (!isAtLastCommit
+                && !policy.mayRepeat()
+                && !checkNewestState(
+                        log,
+                        partition,
+                        progress,
+                        last == null ? null : new StateOrder(log, content.identity(), newest, progress, last),
+                        unorderedTasks)) {
             return;
         }
         TaskResults task = TaskResults.findResults(log, partition, progress);
@@ -188,14 +200,57 @@ public final class Reseed {
                                 mayNeedRewind
                                         ? Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED)
                                         : Set.of(HaltNote.RESEEDED),
-                                hasLostImports(log, partition, progress) ? Set.of(HaltNote.IMPORT_ON_DISK) : Set.of());
+                                findResolvedNotes(log, partition, progress, policy));
                     }
                 });
     }
 
-    private static boolean hasLostImports(DamagedLog log, int partition, InputProgress progress) {
+    /** Returns whether nothing newer than {@code disk} is known. Otherwise prints why, or adds the task to {@code unorderedTasks}. */
+    private static boolean checkNewestState(
+            DamagedLog log,
+            int partition,
+            InputProgress disk,
+            @Nullable StateOrder states,
+            List<Integer> unorderedTasks) {
+        StateOrder.Order order = states == null ? StateOrder.Order.LATER : states.compareStates();
+        Map<String, Long> published = log.findLaterPublishedOffsets(partition, disk);
+        // Kafka deletes a group's offsets with their topic, so they are not those of a former position.
+        disk.positions().forEach((topic, position) -> {
+            if (FormerPositions.isFormer(position) && !FormerPositions.isUndecided(position)) {
+                published.remove(topic);
+            }
+        });
+        String input = "the disk's input " + DamagedLog.formatPositions(disk);
+        if (states != null && order == StateOrder.Order.UNKNOWN && published.isEmpty()) {
+            unorderedTasks.add(partition);
+            log.applyChange(
+                    "note for task " + partition + " that " + input + " is not comparable with "
+                            + states.describeLoggedState(),
+                    () -> HaltNote.updateNotes(log, partition, Set.of(HaltNote.UNORDERED), Set.of()));
+            return false;
+        }
+        String newer = states != null && order == StateOrder.Order.EARLIER
+                ? states.describeLoggedState()
+                : published.isEmpty() ? null : "the consumer group's " + published;
+        if (newer != null) {
+            log.printLine("Task " + partition + ": skipped, because " + input + " is not ahead of " + newer
+                    + ". If no disk is, --repeat-results accepts the newest one");
+        }
+        return newer == null;
+    }
+
+    /** Returns the notes that no longer apply after the commit of a state with {@code progress}. */
+    private static Set<HaltNote> findResolvedNotes(
+            DamagedLog log, int partition, InputProgress progress, ResultPolicy policy) {
+        Set<HaltNote> notes = EnumSet.noneOf(HaltNote.class);
         LostImports imports = LostImports.forTask(log, partition);
-        return imports != null && imports.findLostPosition(progress, true) != null;
+        if (imports != null && imports.coversNotedImports(progress)) {
+            notes.add(HaltNote.IMPORT_ON_DISK);
+        }
+        if (policy.mayRepeat()) {
+            notes.add(HaltNote.UNORDERED);
+        }
+        return notes;
     }
 
     /** Commits the whole state of {@code store}, which is that at {@code source}, with {@code progress}. */
@@ -219,59 +274,8 @@ public final class Reseed {
                 disk.clusterId().equals(current.clusterId()));
     }
 
-    /** Describes the evidence that the task has committed input which {@code disk} does not cover, or returns null. */
-    private static @Nullable String findNewerProgress(
-            DamagedLog log,
-            int partition,
-            InputProgress disk,
-            HaltNote.StateSource diskSource,
-            @Nullable CommitHeader last) {
-        InputProgress logged = last == null ? null : FormerPositions.getProgress(log, partition, last);
-        if (logged != null
-                && (disk.streamTimeMs() < logged.streamTimeMs()
-                        || !logged.positions().entrySet().stream()
-                                .allMatch(entry -> coversPosition(
-                                        log,
-                                        new TopicPartition(entry.getKey(), partition),
-                                        disk.positions().get(entry.getKey()),
-                                        entry.getValue())))) {
-            return "the log's " + DamagedLog.formatPositions(logged);
-        }
-        // Timers, windows and buffered stage records give results without a change of positions or stream time.
-        if (last != null && hasEqualProgress(disk, last.progress())) {
-            String order = describeEarlierCommit(log, partition, diskSource, last);
-            if (order != null) {
-                return "the log's, and its commit " + diskSource.sequence() + " " + order;
-            }
-        }
-        Map<String, Long> published = log.findLaterPublishedOffsets(partition, disk);
-        return published.isEmpty() ? null : "the consumer group's " + published;
-    }
-
-    /** Describes why {@code disk} may not replace the state at {@code last}, which has equal progress, or returns null. */
-    private static @Nullable String describeEarlierCommit(
-            DamagedLog log, int partition, HaltNote.StateSource disk, CommitHeader last) {
-        TaskIdentity current = log.getSource().getIdentity(partition);
-        HaltNote.StateSource logged = Objects.requireNonNullElse(
-                HaltNote.findStateSource(log, partition), new HaltNote.StateSource(last, current));
-        if (!disk.changelogId().equals(logged.changelogId())
-                && !disk.changelogId().equals(current.changelogTopicId())) {
-            UUID latestId =
-                    getIdsBeforeHalt(log, partition).apply(log.getTopics().getChangelog());
-            boolean isLatest = disk.changelogId().equals(latestId);
-            if (!logged.changelogId().equals(current.changelogTopicId())) {
-                return isLatest ? null : "is of another changelog, which is not known to be the later one";
-            }
-            if (latestId != null && !isLatest) {
-                return "is of an earlier changelog";
-            }
-            // The current changelog can be a mirror of the disk's, with the same sequence numbers.
-        }
-        return disk.sequence() < logged.sequence() ? "precedes commit " + logged.sequence() : null;
-    }
-
     /** Returns the ID of each topic when the task last ran, or null for one that is unknown. */
-    private static Function<String, @Nullable UUID> getIdsBeforeHalt(DamagedLog log, int partition) {
+    static Function<String, @Nullable UUID> getIdsBeforeHalt(DamagedLog log, int partition) {
         return FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
                 .<Function<String, @Nullable UUID>>map(ids -> ids::get)
                 .orElse(log::getTopicId);
@@ -282,27 +286,6 @@ public final class Reseed {
                 && Stream.concat(first.positions().keySet().stream(), second.positions().keySet().stream())
                         .allMatch(topic ->
                                 FormerPositions.getOffset(first, topic) == FormerPositions.getOffset(second, topic));
-    }
-
-    /** A higher offset covers more only if the input still has the history in which the disk read it, or it has lost imports. */
-    private static boolean coversPosition(
-            DamagedLog log, TopicPartition input, @Nullable InputPosition disk, InputPosition logged) {
-        if (disk == null) {
-            return logged.offset() <= 0;
-        }
-        if (FormerPositions.isFormer(disk) != FormerPositions.isFormer(logged)) {
-            return FormerPositions.isFormer(logged);
-        }
-        long lead = FormerPositions.getOriginalOffset(disk) - FormerPositions.getOriginalOffset(logged);
-        if (lead <= 0 || log.isRemoved(input.topic()) || FormerPositions.isFormer(disk)) {
-            return lead >= 0;
-        }
-        LostImports imports = LostImports.forTask(log, input.partition());
-        if (imports != null && imports.partition().equals(input) && InputProbe.hasLostRecords(log, input, disk)) {
-            return imports.continuesPosition(disk, logged);
-        }
-        InputPosition unread = InputProbe.findFirstUnread(log, input, disk);
-        return unread != null && unread.offset() > logged.offset();
     }
 
     private static void applyCommit(DamagedLog log, OperatorSession session, TaskStore store, CommittedRecord commit) {

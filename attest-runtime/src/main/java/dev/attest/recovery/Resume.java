@@ -23,6 +23,12 @@ public final class Resume {
         lastCommits.keySet().forEach(partition -> Repin.requireOwnOffsets(log, partition));
         partitions.forEach(log::requireSchema);
         if (!policy.mayRepeat()) {
+            List<Integer> unorderedTasks = partitions.stream()
+                    .filter(partition -> HaltNote.UNORDERED.isSet(log, partition))
+                    .toList();
+            if (!unorderedTasks.isEmpty()) {
+                throw StateOrder.createRefusal(unorderedTasks);
+            }
             requirePositions(log, partitions, lastCommits);
         }
         Map<Integer, PositionPlan> plans = new TreeMap<>();

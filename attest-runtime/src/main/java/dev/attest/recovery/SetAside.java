@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.store.CommitHeader;
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.TaskReport;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Moves copies that contradict the log out of a worker's way, so that it rebuilds them. Deletes nothing. */
 public final class SetAside {
@@ -26,6 +28,7 @@ public final class SetAside {
         Path targetDirectory = path.resolve("set-aside")
                 .resolve(Long.toString(environment.getClock().getEpochMs()));
         List<Integer> tasksWithLostImports = new ArrayList<>();
+        List<Integer> unorderedTasks = new ArrayList<>();
         try (StateDirectory locked = environment.lockDirectory(path)) {
             for (int partition : locked.listPartitions()) {
                 if (!partitions.isEmpty() && !partitions.contains(partition)) {
@@ -35,11 +38,16 @@ public final class SetAside {
                 if (verdict.kind() != Verdict.Kind.HALT) {
                     continue;
                 }
-                if (!mayRepeatResults && hasOnlyCopyOfImport(log, inspector, partition)) {
+                InputPosition lostImport = mayRepeatResults ? null : findOnlyCopyOfImport(log, inspector, partition);
+                if (!mayRepeatResults
+                        && partition < log.getSource().getPartitionCount()
+                        && HaltNote.UNORDERED.isSet(log, partition)) {
+                    unorderedTasks.add(partition);
+                } else if (lostImport != null) {
                     tasksWithLostImports.add(partition);
                     log.applyChange(
                             "note that task " + partition + " needs the imports on this disk",
-                            () -> HaltNote.updateNotes(log, partition, Set.of(HaltNote.IMPORT_ON_DISK), Set.of()));
+                            () -> HaltNote.addLostImport(log, partition, lostImport));
                 } else if (mayRepeatResults || isReplaceable(log, partition)) {
                     Path copy = path.resolve(Integer.toString(partition));
                     Path target = targetDirectory.resolve(copy.getFileName());
@@ -53,6 +61,9 @@ public final class SetAside {
                 }
             }
         }
+        if (!unorderedTasks.isEmpty()) {
+            throw StateOrder.createRefusal(unorderedTasks);
+        }
         if (!tasksWithLostImports.isEmpty()) {
             throw new IllegalStateException("kept the copies of tasks " + tasksWithLostImports
                     + ", because they have imports that the changelog and the import topic have lost. Reseed those tasks"
@@ -60,14 +71,15 @@ public final class SetAside {
         }
     }
 
-    private static boolean hasOnlyCopyOfImport(DamagedLog log, TaskInspector inspector, int partition) {
+    private static @Nullable InputPosition findOnlyCopyOfImport(
+            DamagedLog log, TaskInspector inspector, int partition) {
         LostImports imports =
                 partition < log.getSource().getPartitionCount() ? LostImports.forTask(log, partition) : null;
         TaskReport.Content content =
                 imports == null ? null : inspector.inspectTask(partition).content();
-        return imports != null
-                && content != null
-                && imports.isOnlyCopy(
+        return imports == null || content == null
+                ? null
+                : imports.findUncommittedPosition(
                         content.commit().header().progress(),
                         content.identity().equals(log.getSource().getIdentity(partition)));
     }

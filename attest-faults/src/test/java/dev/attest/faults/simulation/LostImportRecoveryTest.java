@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
@@ -151,6 +153,141 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
 
         assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
                 .hasMessageContaining("the later imports cannot be read again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void secondLossAtReusedOffsetsIsRefusedUntilTheReseed(int firstImportCount) {
+        recoverLostImports(firstImportCount);
+        importTotal(1_000);
+        runWorker();
+        loseCommitsAndImports(0);
+        RecoverProcess process = new RecoverProcess(environment, fleet, history, machine.getDisk());
+        process.setPublishedOffsets(Map.of(new TopicPartition(getImportTopic(), 0), 1L));
+
+        assertThatThrownBy(() -> process.runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContaining("up to offset 1, which now ends at offset 0");
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::setCopiesAside)).hasMessageContaining("have imports");
+
+        followRunbook(List.of(machine.getDisk()));
+        assertNextTotal(1_100);
+        appendPayment("lost-0", 1);
+        assertThat(runWorker()).singleElement().asString().contains("duplicate");
+    }
+
+    @Test
+    void reseedWithSomeOfTheImportsKeepsTheRefusal() {
+        importId("unrelated", streamTimeMs);
+        runWorker();
+        StateDisk older = machine.getDisk().copy(2);
+        importTotal(1_000);
+        runWorker();
+        loseCommitsAndImports(0);
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::setCopiesAside)).hasMessageContaining("have imports");
+
+        runAction(older, RecoveryTestBase::reseedTask);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("only a disk");
+        followRunbook(List.of(machine.getDisk(), older));
+        assertNextTotal(1_100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskOfTheLaterDeletedTopicWinsInEitherOrder(boolean isNewerFirst) {
+        importId("first", streamTimeMs);
+        importId("second", streamTimeMs);
+        runWorker();
+        StateDisk older = machine.getDisk().copy(2);
+        recreateTopic(getImportTopic());
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::resumeTask);
+        importTotal(1_000);
+        runWorker();
+        recreateChangelogAndImportTopic();
+
+        followRunbook(isNewerFirst ? List.of(machine.getDisk(), older) : List.of(older, machine.getDisk()));
+
+        assertNextTotal(1_100);
+    }
+
+    @Test
+    void newerDiskReplacesAStateThatWasMovedToTheRecreatedTopic() {
+        importId("unrelated", streamTimeMs);
+        runWorker();
+        StateDisk older = machine.getDisk().copy(2);
+        importTotal(1_000);
+        runWorker();
+        recreateChangelogAndImportTopic();
+        runAction(older, RecoveryTestBase::reseedTask);
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), false, ResultPolicy.EXACT));
+
+        followRunbook(List.of(machine.getDisk(), older));
+
+        assertNextTotal(1_100);
+    }
+
+    @Test
+    void groupOffsetOfTheRecreatedTopicDoesNotExcludeADisk() {
+        importTotal(1_000);
+        runWorker();
+        recreateChangelogAndImportTopic();
+        RecoverProcess process = new RecoverProcess(environment, fleet, history, machine.getDisk());
+        process.setPublishedOffsets(Map.of(new TopicPartition(getImportTopic(), 0), 2L));
+
+        assertThat(process.runAction(RecoveryTestBase::reseedTask)).isTrue();
+
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        assertNextTotal(1_100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void higherOffsetFromBeforeARecoveredLossIsRefused(boolean isNewerFirst) {
+        StateDisk older = recoverLostImports(3);
+        importTotal(1_000);
+        runWorker();
+        environment.getPartition(getImportTopic(), 0).loseTail(0);
+        publishHalt();
+        runAction(RecoveryTestBase::resumeTask);
+        runWorker();
+        deleteChangelogRecords();
+
+        assertThatThrownBy(() -> followRunbook(
+                        isNewerFirst ? List.of(machine.getDisk(), older) : List.of(older, machine.getDisk())))
+                .hasMessageContaining("the newer state");
+
+        runAction(log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, REPEAT));
+        runAction(older, log -> SetAside.moveCopies(log, PARTITIONS, StateDisk.DIRECTORY, true));
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        assertNextTotal(1_100);
+    }
+
+    /** Returns a disk that has missed the recovery. */
+    private StateDisk recoverLostImports(int importCount) {
+        for (int index = 0; index < importCount; index++) {
+            importId("lost-" + index, streamTimeMs);
+        }
+        runWorker();
+        loseCommitsAndImports(0);
+        StateDisk staleDisk = machine.getDisk().copy(2);
+        followRunbook(List.of(machine.getDisk()));
+        keptEndOffset = changelog.getOffsets().end();
+        return staleDisk;
+    }
+
+    private void recreateChangelogAndImportTopic() {
+        recreateTopic(getImportTopic());
+        recreateTopic(environment.getTopics().getChangelog());
+        runAction(Repin::replaceIdentity);
+    }
+
+    private void followRunbook(List<StateDisk> disks) {
+        disks.forEach(disk -> runAction(disk, RecoveryTestBase::reseedTask));
+        disks.forEach(disk -> runAction(disk, RecoveryTestBase::setCopiesAside));
+        runAction(RecoveryTestBase::resumeTask);
     }
 
     private void loseCommitsAndImports(long importEndOffset) {

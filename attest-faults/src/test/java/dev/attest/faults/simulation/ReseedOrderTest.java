@@ -1,14 +1,18 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
+import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.store.CommitHeader;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +46,85 @@ class ReseedOrderTest extends RecoveryTestBase {
         runAction(isNewestFirst ? staleDisk : machine.getDisk(), RecoveryTestBase::reseedTask);
 
         assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskOfTheCurrentChangelogWinsInEitherOrder(boolean isNewestFirst) {
+        StateDisk staleDisk = commitVersionToNewChangelog();
+        deleteChangelogRecords();
+
+        runAction(isNewestFirst ? machine.getDisk() : staleDisk, RecoveryTestBase::reseedTask);
+        runAction(isNewestFirst ? staleDisk : machine.getDisk(), RecoveryTestBase::reseedTask);
+
+        assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changelogsWithoutAKnownOrderAreRefused(boolean isNewestFirst) {
+        StateDisk staleDisk = commitVersionToNewChangelog();
+        recreateTopic(environment.getTopics().getControl().topic());
+        recreateChangelog();
+
+        assertRefusalUntilSelection(staleDisk, isNewestFirst);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sequenceNumbersOfTwoHistoriesAreRefused(boolean isNewestFirst) {
+        StateDisk staleDisk = machine.getDisk().copy(2);
+        CommitHeader stale = readDiskCommit();
+        loseHalfOfTheChangelog();
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, new ResultPolicy(false, false, true)));
+        machine.setEnabled(true);
+        runFor(10_000);
+        stopWorker();
+        commitVersion("1");
+        applyCommitsToDisk();
+        assertThat(readDiskCommit().sequence()).isLessThan(stale.sequence());
+        deleteChangelogRecords();
+
+        assertRefusalUntilSelection(staleDisk, isNewestFirst);
+    }
+
+    @Test
+    void diskWithTheContentOfAnEarlierReseedIsAccepted() {
+        loseHalfOfTheChangelog();
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::resumeTask);
+        publishHalt();
+
+        runAction(RecoveryTestBase::reseedTask);
+
+        assertThat(readLastHaltReason()).contains("[reseeded]");
+    }
+
+    private void loseHalfOfTheChangelog() {
+        var records = getChangelog().readCommitted(0);
+        getChangelog().loseTail(records.get(records.size() / 2).offset());
+        publishHalt();
+    }
+
+    private void assertRefusalUntilSelection(StateDisk staleDisk, boolean isNewestFirst) {
+        runAction(isNewestFirst ? machine.getDisk() : staleDisk, RecoveryTestBase::reseedTask);
+        StateDisk secondDisk = isNewestFirst ? staleDisk : machine.getDisk();
+
+        assertThatThrownBy(() -> runAction(secondDisk, RecoveryTestBase::reseedTask))
+                .hasMessageContaining("the newer state");
+        assertThatThrownBy(() -> runAction(staleDisk, RecoveryTestBase::setCopiesAside))
+                .hasMessageContaining("the newer state");
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("the newer state");
+
+        runAction(log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, REPEAT));
+        runAction(staleDisk, RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), true, ResultPolicy.EXACT));
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, new ResultPolicy(false, false, true)));
+        assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
+        assertThat(countResultsOfOneMoreInput()).isEqualTo(1);
     }
 
     @Test

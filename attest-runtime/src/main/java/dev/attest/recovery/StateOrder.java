@@ -1,0 +1,204 @@
+package dev.attest.recovery;
+
+import dev.attest.recovery.HaltNote.StateSource;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.TaskIdentity;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders a disk's state and the log's. An offset counts only within one topic ID and one history of its partition, and a
+ * sequence number only within one history of one changelog. Without evidence, or with conflicting evidence, there is no order.
+ */
+final class StateOrder {
+    /** The disk's state relative to the log's. */
+    enum Order {
+        EARLIER,
+        SAME,
+        LATER,
+        UNKNOWN
+    }
+
+    /** The disk's stream time or position relative to the log's. */
+    private enum Comparison {
+        BEHIND,
+        EQUAL,
+        AHEAD,
+        /** Lower, but possibly in another topic ID or history. */
+        POSSIBLY_BEHIND,
+        /** Higher, but possibly in another topic ID or history. */
+        POSSIBLY_AHEAD,
+        OTHER_TOPIC
+    }
+
+    private final DamagedLog log;
+    private final int partition;
+    private final InputProgress disk;
+    private final StateSource diskSource;
+    private final InputProgress logged;
+    private final StateSource loggedSource;
+    private final boolean hasEqualContent;
+
+    /** @param disk the progress of {@code diskCommit}, with its former positions marked */
+    StateOrder(
+            DamagedLog log, TaskIdentity diskIdentity, CommitHeader diskCommit, InputProgress disk, CommitHeader last) {
+        this.log = log;
+        partition = diskIdentity.partition();
+        this.disk = disk;
+        diskSource = new StateSource(diskCommit, diskIdentity);
+        hasEqualContent = last.getStateDigest() != CommitHeader.NO_DIGEST
+                && last.getStateDigest() == diskCommit.getStateDigest()
+                && last.progress().equals(disk);
+        logged = FormerPositions.getProgress(log, partition, last);
+        loggedSource = Objects.requireNonNullElse(
+                HaltNote.findStateSource(log, partition),
+                new StateSource(last, log.getSource().getIdentity(partition)));
+    }
+
+    /** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */
+    static IllegalStateException createRefusal(Iterable<Integer> partitions) {
+        return new IllegalStateException("nothing shows whether a disk or the log has the newer state of tasks "
+                + partitions + ", because their offsets or commits are of different topic IDs or histories. Run 'reseed"
+                + " --repeat-results --partition N' on the disk on which each task ran last, then set-aside and resume."
+                + " 'resume --repeat-results' keeps the log's state instead");
+    }
+
+    String describeLoggedState() {
+        return "the log's " + DamagedLog.formatPositions(logged) + " (commit " + diskSource.sequence()
+                + " on the disk, commit " + loggedSource.sequence()
+                + (diskSource.changelogId().equals(loggedSource.changelogId()) ? "" : " of another changelog")
+                + " in the log)";
+    }
+
+    Order compareStates() {
+        if (disk.streamTimeMs() < logged.streamTimeMs()) {
+            return Order.EARLIER;
+        }
+        Set<Comparison> comparisons = EnumSet.of(compareValues(disk.streamTimeMs(), logged.streamTimeMs()));
+        logged.positions()
+                .forEach((topic, position) ->
+                        comparisons.add(comparePositions(topic, disk.positions().get(topic), position)));
+        if (disk.positions().keySet().stream()
+                .anyMatch(topic ->
+                        !logged.positions().containsKey(topic) && FormerPositions.getOffset(disk, topic) > 0)) {
+            comparisons.add(Comparison.AHEAD);
+        }
+        if (comparisons.contains(Comparison.BEHIND)) {
+            return Order.EARLIER;
+        }
+        boolean isAhead = comparisons.contains(Comparison.AHEAD);
+        boolean mayBeBehind = comparisons.contains(Comparison.POSSIBLY_BEHIND);
+        boolean coversPositions = !mayBeBehind && !comparisons.contains(Comparison.OTHER_TOPIC);
+        if (isAhead && coversPositions) {
+            return Order.LATER;
+        }
+        // Timers, windows and buffered stage records give results without a change of positions or stream time.
+        return switch (compareCommits()) {
+            case EARLIER -> isAhead || comparisons.contains(Comparison.POSSIBLY_AHEAD) ? Order.UNKNOWN : Order.EARLIER;
+            case SAME -> coversPositions ? Order.SAME : Order.EARLIER;
+            case LATER -> mayBeBehind && !isAhead ? Order.UNKNOWN : Order.LATER;
+            case UNKNOWN -> hasEqualContent ? Order.SAME : Order.UNKNOWN;
+        };
+    }
+
+    private Order compareCommits() {
+        if (diskSource.hash().equals(loggedSource.hash())) {
+            return Order.SAME;
+        }
+        UUID diskId = diskSource.changelogId();
+        UUID loggedId = loggedSource.changelogId();
+        if (diskId.equals(loggedId)) {
+            return compareSequences();
+        }
+        UUID currentId = log.getSource().getIdentity(partition).changelogTopicId();
+        UUID latestId =
+                Reseed.getIdsBeforeHalt(log, partition).apply(log.getTopics().getChangelog());
+        if (loggedId.equals(currentId)) {
+            // A mirror of the disk's changelog has the same sequence numbers.
+            if (latestId == null) {
+                return Repin.hasMirrorHalt(log, partition) ? compareSequences() : Order.UNKNOWN;
+            }
+            return diskId.equals(latestId) ? compareSequences() : Order.EARLIER;
+        }
+        if (diskId.equals(currentId) || diskId.equals(latestId)) {
+            return Order.LATER;
+        }
+        return loggedId.equals(latestId) ? Order.EARLIER : Order.UNKNOWN;
+    }
+
+    /** A changelog reuses the sequence numbers of a lost tail. Within one history, no claim offset or rebuild start decreases. */
+    private Order compareSequences() {
+        int direction = diskSource.sequence() < loggedSource.sequence() ? -1 : 1;
+        // A claim offset beyond the end of the control topic is of a former one.
+        boolean hasCurrentClaims = Math.max(diskSource.claimOffset(), loggedSource.claimOffset())
+                < log.getControl().getPosition();
+        if ((hasCurrentClaims && direction * Long.compare(diskSource.claimOffset(), loggedSource.claimOffset()) < 0)
+                || direction * Long.compare(diskSource.rebuildSequence(), loggedSource.rebuildSequence()) < 0) {
+            return Order.UNKNOWN;
+        }
+        return direction < 0 ? Order.EARLIER : Order.LATER;
+    }
+
+    private Comparison comparePositions(String topic, @Nullable InputPosition onDisk, InputPosition inLog) {
+        if (onDisk == null) {
+            return inLog.offset() <= 0 ? Comparison.EQUAL : Comparison.BEHIND;
+        }
+        UUID diskId = diskSource.topicIds().get(topic);
+        UUID loggedId = loggedSource.topicIds().get(topic);
+        if (FormerPositions.isFormer(onDisk) != FormerPositions.isFormer(inLog)) {
+            if (FormerPositions.isFormer(inLog)) {
+                return Comparison.AHEAD;
+            }
+            // A move to the current topic has added nothing to the log's state.
+            boolean isMoved =
+                    loggedId != null && !loggedId.equals(logged.topicIds().get(topic));
+            return isMoved ? Comparison.OTHER_TOPIC : Comparison.BEHIND;
+        }
+        Comparison offsets =
+                compareValues(FormerPositions.getOffset(disk, topic), FormerPositions.getOffset(logged, topic));
+        if (!FormerPositions.isFormer(onDisk) && !log.isRemoved(topic)) {
+            return compareCurrentPositions(new TopicPartition(topic, partition), onDisk, inLog, offsets);
+        }
+        if (diskId != null && loggedId != null) {
+            return diskId.equals(loggedId) ? offsets : Comparison.OTHER_TOPIC;
+        }
+        return switch (offsets) {
+            case BEHIND -> Comparison.POSSIBLY_BEHIND;
+            case AHEAD -> Comparison.POSSIBLY_AHEAD;
+            default -> offsets;
+        };
+    }
+
+    /** A state keeps the records of a lost tail when its position moves back, so a lost position is no proof of a later state. */
+    private Comparison compareCurrentPositions(
+            TopicPartition input, InputPosition onDisk, InputPosition inLog, Comparison offsets) {
+        if (onDisk.equals(inLog)) {
+            return Comparison.EQUAL;
+        }
+        LostImports imports = LostImports.forTask(log, partition);
+        if (imports != null && imports.partition().equals(input) && InputProbe.hasLostRecords(log, input, onDisk)) {
+            if (!imports.continuesPosition(onDisk, inLog)) {
+                return Comparison.BEHIND;
+            }
+            return imports.isCommitted(onDisk) ? Comparison.EQUAL : Comparison.POSSIBLY_AHEAD;
+        }
+        if (offsets == Comparison.AHEAD) {
+            // A higher offset covers more only if the input still has the history in which the disk read it.
+            InputPosition unread = InputProbe.findFirstUnread(log, input, onDisk);
+            return unread != null && unread.offset() > inLog.offset() ? Comparison.AHEAD : Comparison.BEHIND;
+        }
+        return offsets == Comparison.BEHIND && InputProbe.hasLostRecords(log, input, inLog)
+                ? Comparison.POSSIBLY_BEHIND
+                : offsets;
+    }
+
+    private static Comparison compareValues(long onDisk, long inLog) {
+        return onDisk == inLog ? Comparison.EQUAL : onDisk < inLog ? Comparison.BEHIND : Comparison.AHEAD;
+    }
+}
