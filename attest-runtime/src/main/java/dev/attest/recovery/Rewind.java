@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -118,16 +119,26 @@ record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target, Map<
         for (var entry : after.progress().positions().entrySet()) {
             String topic = entry.getKey();
             InputPosition position = before.progress().positions().get(topic);
+            UUID topicId = before.progress().topicIds().get(topic);
+            boolean hasOtherId = topicId != null
+                    && !topicId.equals(after.progress().topicIds().getOrDefault(topic, topicId));
             boolean changesTopic = position != null
-                    && FormerPositions.isFormer(position)
+                    && (FormerPositions.isFormer(position) || hasOtherId)
                     && !FormerPositions.isFormer(entry.getValue());
             // A move keeps the rebuild start, and a reseed does not.
-            if (topic.equals(input.topic())
-                    || (changesTopic && before.rebuildStart().equals(after.rebuildStart()))) {
-                continue;
-            }
+            boolean isMove = changesTopic && before.rebuildStart().equals(after.rebuildStart());
             long distance = FormerPositions.getOffset(after.progress(), topic)
                     - FormerPositions.getOffset(before.progress(), topic);
+            if (topic.equals(input.topic())) {
+                // The target's offset applies to another topic ID only after a move that has kept the offsets.
+                if (changesTopic && !(isMove && distance == 0)) {
+                    return false;
+                }
+                continue;
+            }
+            if (isMove) {
+                continue;
+            }
             if (changesTopic || distance < 0) {
                 return false;
             }
