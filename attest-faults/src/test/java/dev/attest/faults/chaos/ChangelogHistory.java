@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -20,30 +21,35 @@ record ChangelogHistory(int partition, List<Entry> entries) {
 
     /** Returns one history for each partition among {@code records}. */
     static List<ChangelogHistory> decodeRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+        return decodeRecords(records::forEach);
+    }
+
+    /** Returns the histories of the records that {@code forEachRecord} passes to its argument, and retains only headers. */
+    static List<ChangelogHistory> decodeRecords(Consumer<Consumer<ConsumerRecord<byte[], byte[]>>> forEachRecord) {
         Map<Integer, ChangelogHistory> histories = new TreeMap<>();
         Map<Integer, CommitRecordDecoder> decoders = new TreeMap<>();
-        for (ConsumerRecord<byte[], byte[]> record : records) {
+        forEachRecord.accept(record -> {
             List<Entry> entries = histories
                     .computeIfAbsent(record.partition(), number -> new ChangelogHistory(number, new ArrayList<>()))
                     .entries();
             if (Arrays.equals(record.key(), "anchor".getBytes(StandardCharsets.UTF_8))) {
-                continue;
+                return;
             }
             OutputIndex index = OutputIndex.decodeRecord(
                     new TopicPartition(record.topic(), record.partition()), record.key(), record.value());
             if (index != null) {
                 adoptRepeatedCommit(entries, index);
-                continue;
+                return;
             }
             if (record.key() == null && record.value() == null) {
                 // It only reads a broker's clock.
-                continue;
+                return;
             }
             if (record.key() != null) {
                 WireReader barrier = new WireReader("barrier", record.value(), 1);
                 barrier.readUuid();
                 entries.add(new Entry(record.offset(), barrier.readLong(), null));
-                continue;
+                return;
             }
             CommitRecordDecoder.Decoded decoded = decoders.computeIfAbsent(
                             record.partition(), unused -> new CommitRecordDecoder())
@@ -52,7 +58,7 @@ record ChangelogHistory(int partition, List<Entry> entries) {
                 CommitHeader commit = decoded.record().getHeader();
                 entries.add(new Entry(decoded.offset(), commit.claimOffset(), commit));
             }
-        }
+        });
         return List.copyOf(histories.values());
     }
 

@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
@@ -202,15 +203,16 @@ class ChaosIT {
     static void checkChangelog(LocalCluster cluster, PaymentsJob job) {
         Transactions transactions = new Transactions(cluster, job.getApplicationId());
         String topic = transactions.applicationId() + "-changelog";
-        int writtenCount =
-                transactions.readTopic(topic, IsolationLevel.READ_UNCOMMITTED).size();
-        var committed = transactions.readTopic(topic, IsolationLevel.READ_COMMITTED);
-        List<ChangelogHistory> tasks = ChangelogHistory.decodeRecords(committed);
+        LongAdder writtenCount = new LongAdder();
+        transactions.forEachRecord(topic, IsolationLevel.READ_UNCOMMITTED, unused -> writtenCount.increment());
+        LongAdder committedCount = new LongAdder();
+        List<ChangelogHistory> tasks = ChangelogHistory.decodeRecords(decoder -> transactions.forEachRecord(
+                topic, IsolationLevel.READ_COMMITTED, decoder.andThen(unused -> committedCount.increment())));
         long takeoverCount =
                 tasks.stream().mapToLong(ChangelogHistory::countTakeovers).sum();
         System.out.printf(
                 "Changelog: %d records committed, %d not committed, %d takeovers%n",
-                committed.size(), writtenCount - committed.size(), takeoverCount);
+                committedCount.sum(), writtenCount.sum() - committedCount.sum(), takeoverCount);
         assertThat(tasks).hasSize(job.getPartitionCount()).allSatisfy(task -> {
             assertThat(task.findViolations()).isEmpty();
             assertThat(task.countTakeovers()).isPositive();

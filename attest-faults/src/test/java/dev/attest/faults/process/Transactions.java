@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.TransactionListing;
@@ -62,6 +63,13 @@ public record Transactions(LocalCluster cluster, String applicationId) {
 
     /** Reads {@code topic} up to its high watermark or, for committed records, its last stable offset. */
     public List<ConsumerRecord<byte[], byte[]>> readTopic(String topic, IsolationLevel isolation) {
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        forEachRecord(topic, isolation, records::add);
+        return records;
+    }
+
+    /** Passes the records of {@link #readTopic} to {@code action} without retaining them. */
+    public void forEachRecord(String topic, IsolationLevel isolation, Consumer<ConsumerRecord<byte[], byte[]>> action) {
         Map<String, Object> properties = Map.of(
                 "bootstrap.servers",
                 cluster.getBootstrapServers(),
@@ -75,11 +83,9 @@ public record Transactions(LocalCluster cluster, String applicationId) {
                     .toList());
             consumer.seekToBeginning(consumer.assignment());
             Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
-            List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
             while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
-                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                consumer.poll(Duration.ofMillis(100)).forEach(action);
             }
-            return records;
         }
     }
 
