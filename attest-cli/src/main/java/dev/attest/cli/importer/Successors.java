@@ -58,7 +58,7 @@ public final class Successors {
                 ImportHistory.readHistory(reader, applicationId).findSuccessor().orElse("");
         for (String id : Predecessors.streamApplicationIds(topicNames).toList()) {
             try {
-                if (!id.equals(applicationId) && isApplication(id) && isSuccessor(id, own, id.equals(recordedId))) {
+                if (!id.equals(applicationId) && isSuccessor(id, applicationId, own, id.equals(recordedId))) {
                     return Optional.of(id);
                 }
             } catch (RuntimeException e) {
@@ -68,20 +68,24 @@ public final class Successors {
         return Optional.empty();
     }
 
-    /** The record of a successor can be lost, or name an ID that is used again, so the topics decide. */
-    private boolean isSuccessor(String id, ApplicationMetadata own, boolean isRecorded) {
+    /**
+     * The record of a successor can be lost, or name an ID that is used again, so the topics decide. Inputs are compared by
+     * name, because only one of the applications may have been repinned.
+     */
+    private boolean isSuccessor(String id, String ownId, ApplicationMetadata own, boolean isRecorded) {
         try {
-            // The consumer reports a missing ACL at once.
-            var unused =
-                    reader.fetchRanges(Topics.createInternal(id).getControl().topic());
-            ApplicationMetadata other = readMetadata(id);
+            Optional<ApplicationMetadata> metadata = findMetadata(id);
+            if (metadata.isEmpty() || own.describeOutput().isEmpty()) {
+                return isRecorded || continuesInput(id, ownId);
+            }
+            ApplicationMetadata other = metadata.get();
             boolean sharesOutput = other.findOutputTopic()
                     .filter(topic -> other.sharesTopic(own, topic))
                     .isPresent();
             return (isRecorded || sharesOutput)
                     && other.streamInputTopics()
-                            .anyMatch(
-                                    topic -> other.sharesTopic(own, topic) && hasStarted(id, other, topic, isRecorded));
+                            .filter(own.streamInputTopics().toList()::contains)
+                            .anyMatch(topic -> hasStarted(id, other, topic, isRecorded));
         } catch (AuthorizationException e) {
             // It belongs to another Kafka user.
             return isRecorded;
@@ -93,8 +97,7 @@ public final class Successors {
         if (!topicNames.contains(Topics.createInternal(id).getChangelog())) {
             return isRecorded;
         }
-        try (var changelog =
-                new ChangelogSource(KafkaLog.connect(connection.createConfig(), id), id, BlockingScheduling::new)) {
+        try (var changelog = openChangelog(id)) {
             return IntStream.range(0, metadata.getTaskCount(id))
                     .filter(task ->
                             isRecorded || metadata.control().getTask(task).halt() == null)
@@ -104,6 +107,52 @@ public final class Successors {
         } catch (LogDamageException | StoreException e) {
             return isRecorded;
         }
+    }
+
+    /** Returns whether each task of {@code id} has taken over where the same task of {@code ownId} has stopped. */
+    private boolean continuesInput(String id, String ownId) {
+        if (!topicNames.contains(Topics.createInternal(id).getChangelog())) {
+            return false;
+        }
+        try (var changelog = openChangelog(id);
+                var ownChangelog = openChangelog(ownId)) {
+            boolean hasHandover = false;
+            for (int task = 0;
+                    task < Math.min(changelog.getPartitionCount(), ownChangelog.getPartitionCount());
+                    task++) {
+                InputProgress progress = TaskReports.readLastProgress(changelog, task);
+                for (var position : TaskReports.readLastProgress(ownChangelog, task)
+                        .positions()
+                        .entrySet()) {
+                    HandoverState handover = HandoverState.fromProgress(progress, position.getKey());
+                    long offset = position.getValue().offset();
+                    if (handover.startOffset() >= 0) {
+                        if (offset < handover.startOffset() || (handover.isFinal() && offset > handover.endOffset())) {
+                            return false;
+                        }
+                        hasHandover = true;
+                    }
+                }
+            }
+            return hasHandover;
+        } catch (LogDamageException | StoreException e) {
+            return false;
+        }
+    }
+
+    private ChangelogSource openChangelog(String id) {
+        return new ChangelogSource(KafkaLog.connect(connection.createConfig(), id), id, BlockingScheduling::new);
+    }
+
+    /** Returns nothing if the control topic does not name the application's output, as after its loss. */
+    private Optional<ApplicationMetadata> findMetadata(String id) {
+        if (!isApplication(id)) {
+            return Optional.empty();
+        }
+        // The consumer reports a missing ACL at once.
+        var unused = reader.fetchRanges(Topics.createInternal(id).getControl().topic());
+        return Optional.of(readMetadata(id))
+                .filter(metadata -> !metadata.describeOutput().isEmpty());
     }
 
     private boolean isApplication(String id) {

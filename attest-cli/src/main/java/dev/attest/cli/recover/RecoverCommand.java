@@ -125,11 +125,7 @@ public final class RecoverCommand implements Callable<Integer> {
                     }
                 }
                 case "resume" -> {
-                    if (!mayRepeatResults) {
-                        describeReplacement(log).ifPresent(cause -> {
-                            throw new IllegalStateException(cause + ", or pass --repeat-results");
-                        });
-                    }
+                    requireNoSuccessor(log);
                     Resume.clearHalts(log, log.selectHalted(partitions), policy);
                 }
                 case "set-aside" ->
@@ -146,7 +142,13 @@ public final class RecoverCommand implements Callable<Integer> {
                             keepsOffsets,
                             policy);
                 case "complete-transaction" -> CompleteTransaction.commitRemainders(log, log.selectHalted(partitions));
-                case "repin" -> Repin.replaceIdentity(log);
+                case "repin" -> {
+                    // Without identity records, the halts of a cut-over are lost too, so no resume would follow.
+                    if (log.getTopics().outputs().isEmpty()) {
+                        requireNoSuccessor(log);
+                    }
+                    Repin.replaceIdentity(log);
+                }
                 case "unpin-windows" -> Repin.unpinWindows(log);
                 default ->
                     throw new IllegalArgumentException(
@@ -156,6 +158,14 @@ public final class RecoverCommand implements Callable<Integer> {
             log.printSummary();
         }
         return Main.SUCCESS;
+    }
+
+    private void requireNoSuccessor(DamagedLog log) {
+        if (!mayRepeatResults) {
+            describeReplacement(log).ifPresent(cause -> {
+                throw new IllegalStateException(cause + ", or pass --repeat-results");
+            });
+        }
     }
 
     private Optional<String> describeReplacement(DamagedLog log) {

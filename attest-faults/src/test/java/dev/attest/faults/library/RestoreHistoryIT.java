@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore continues the history that its backup reflects, or is refused. */
 class RestoreHistoryIT {
@@ -266,6 +268,47 @@ class RestoreHistoryIT {
             source.startWorker();
             source.sendPayment(0, "m", "b", 10);
             assertThat(source.readResults(2).get(1)).contains("\"total_minor\":110,");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"input", "control", "next-control", "control next-control"})
+    void replacedApplicationStaysHaltedAfterATopicIsLost(String lostSuffixes) throws IOException {
+        String id = "lost." + lostSuffixes.replaceAll("[ -]", ".");
+        try (var source = new MigratingApplication(cluster, directory, id, id, 1);
+                var target = new MigratingApplication(cluster, directory, id + "-next", id, 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover", "--output=" + id + "-output");
+            source.sendPayment(0, "m", "a", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            source.stopWorker();
+            ExportedState backup = source.exportState();
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            target.cutOver(backup).requireExitCode(0);
+            source.sendPayment(0, "m", "b", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            target.stopWorker();
+            List<String> suffixes = List.of(lostSuffixes.split(" "));
+            for (String suffix : suffixes) {
+                ClusterAdmin.getResult(cluster.getAdmin()
+                        .deleteTopics(List.of(id + "-" + suffix))
+                        .all());
+                ClusterAdmin.createTopic(
+                        cluster.getAdmin(),
+                        id + "-" + suffix,
+                        1,
+                        suffix.equals("input") ? Map.of() : Map.of("cleanup.policy", "compact"));
+            }
+
+            if (!suffixes.contains("control")) {
+                source.runRecover("repin");
+            }
+            assertThat(source.getJob()
+                            .runCommand("recover", suffixes.contains("control") ? "repin" : "resume")
+                            .requireExitCode(1))
+                    .contains(id + "-next has replaced");
+            target.runRecover("repin");
+            target.runRecover("resume");
         }
     }
 
