@@ -20,9 +20,6 @@ import org.apache.kafka.common.TopicPartition;
  * an index, the {@link TearCheck} decides.
  */
 final class OrphanResultSearch {
-    /** Bounds the cost of other producers' records. Beyond it, the evidence counts as missing. */
-    private static final int MAX_PAGE_COUNT = 512;
-
     private final Changelog changelog;
     private final long changelogStart;
     private final long changelogEnd;
@@ -39,7 +36,6 @@ final class OrphanResultSearch {
     private final Set<BatchHeader> committedWithoutNewEpoch = new HashSet<>();
 
     private final Map<Long, Request<Boolean>> producerLookups = new HashMap<>();
-    private int pageCount;
     private long orphanOffset = -1;
 
     /** The transactions of the task's results in {@code outputRange} are in {@code changelogRange} unless they are lost. */
@@ -70,14 +66,13 @@ final class OrphanResultSearch {
             pollChangelog();
         }
         if (needsOutputBatches(awaitsMarkers)) {
-            List<BatchHeader> batches = outputScan.pollBatches();
-            pageCount += batches.isEmpty() ? 0 : 1;
-            batches.forEach(this::addOutputBatch);
+            outputScan.pollBatches().forEach(this::addOutputBatch);
         }
         committed.removeIf(this::isInChangelog);
         undecided.values().removeIf(this::isInChangelog);
         if (changelogScan.getPosition() >= changelogEnd) {
             committed.removeIf(batch -> hasLookupResult(batch, /* isSession= */ false));
+            committedWithoutNewEpoch.retainAll(Set.copyOf(committed));
             if (outputScan.getPosition() >= outputEnd) {
                 undecided.values().removeIf(batch -> hasLookupResult(batch, /* isSession= */ false));
             }
@@ -109,8 +104,7 @@ final class OrphanResultSearch {
     }
 
     private boolean needsOutputBatches(boolean awaitsMarkers) {
-        return pageCount < MAX_PAGE_COUNT
-                && (outputScan.getPosition() < outputEnd || (awaitsMarkers && !undecided.isEmpty()));
+        return outputScan.getPosition() < outputEnd || (awaitsMarkers && !undecided.isEmpty());
     }
 
     private void addOutputBatch(BatchHeader batch) {

@@ -54,7 +54,12 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                         source.getOffsets(partition).end());
             }
         }
-        scheduling.waitUntil("the outputs of task " + partition, () -> check.pollSearches(isFenced));
+        while (!check.pollSearches(isFenced)) {
+            long progressCount = check.getProgressCount();
+            scheduling.waitUntil(
+                    "the outputs of task " + partition,
+                    () -> check.pollSearches(isFenced) || check.getProgressCount() > progressCount);
+        }
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
         UUID changelogId = source.getIdentity(partition).changelogTopicId();

@@ -220,6 +220,21 @@ class ProtocolFaultIT {
     }
 
     @Test
+    void producerIsNotForeignWhileItsCoordinatorCanBeOffline() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            cluster.isTransactionLogOffline = true;
+            assertThatThrownBy(log.isSessionProducer(Long.MAX_VALUE)::join)
+                    .hasCauseInstanceOf(LogException.class)
+                    .hasMessageContaining("__transaction_state");
+
+            cluster.isTransactionLogOffline = false;
+            assertThat(fixture.waitFor(log.isSessionProducer(Long.MAX_VALUE))).isFalse();
+        }
+    }
+
+    @Test
     void concurrentOffsetLookupsShareTheirLeaderConfirmations() {
         try (VirtualCluster cluster = createCluster();
                 KafkaFixture fixture = KafkaFixture.createWithTopics(real);

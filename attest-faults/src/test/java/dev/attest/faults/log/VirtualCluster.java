@@ -68,6 +68,8 @@ final class VirtualCluster implements AutoCloseable {
     final Map<Integer, View> staleViews = new ConcurrentHashMap<>();
     /** Reports every transaction as committed, like a deposed coordinator that has missed the start of the next one. */
     volatile int staleCoordinatorId = NO_BROKER;
+    /** Gives the transaction log no leader, so that no broker lists a transactional ID. */
+    volatile boolean isTransactionLogOffline;
     /** The next response of each of these types has a wrong correlation ID. */
     final Set<ApiKeys> malformedApis = ConcurrentHashMap.newKeySet();
 

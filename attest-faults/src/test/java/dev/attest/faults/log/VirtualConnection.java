@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -232,6 +233,15 @@ final class VirtualConnection {
             described.data().transactionStates().forEach(data -> data.setTransactionState("CompleteCommit"));
         } else if (response instanceof FetchResponse fetch) {
             translateFetch(fetch, view, treatment);
+        }
+        if (cluster.isTransactionLogOffline && response instanceof ListTransactionsResponse listed) {
+            listed.data().transactionStates().clear();
+        } else if (cluster.isTransactionLogOffline && response instanceof MetadataResponse metadata) {
+            metadata.data()
+                    .topics()
+                    .findAll(Topic.TRANSACTION_STATE_TOPIC_NAME)
+                    .forEach(topic ->
+                            topic.partitions().forEach(data -> data.setLeaderId(MetadataResponse.NO_LEADER_ID)));
         }
     }
 

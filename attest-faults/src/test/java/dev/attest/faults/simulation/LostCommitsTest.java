@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
 import dev.attest.recovery.ResultPolicy;
@@ -48,6 +49,30 @@ class LostCommitsTest extends RecoveryTestBase {
         assertThat(countResultsOfOneMoreInput())
                 .as("results of the two inputs since the loss")
                 .isEqualTo(2);
+    }
+
+    @Test
+    void outputIsEvidenceAfterManyRecordsOfAnotherProducer() {
+        ProducerRecord<byte[], byte[]> foreign =
+                new ProducerRecord<>(getOutput().getName().topic(), 0, null, null);
+        for (int index = 0; index < 140_000; index++) {
+            environment.cluster().append(foreign);
+        }
+        commitAndLoseTail();
+        environment.cluster().getGroupOffsets().clear();
+
+        assertThat(predictHalt()).contains(OUTPUT_REASON);
+        assertHalts(OUTPUT_REASON);
+    }
+
+    @Test
+    @KnownBug("results after the loss")
+    void noResultRepeatsAfterKafkaLosesEveryRecordOfTheProducer() {
+        commitAndLoseTail();
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().forgetTransactionalIds();
+
+        assertHalts(OUTPUT_REASON);
     }
 
     @Test

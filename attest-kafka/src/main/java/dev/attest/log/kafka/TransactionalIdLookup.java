@@ -2,10 +2,14 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.protocol.Errors;
@@ -21,18 +25,51 @@ final class TransactionalIdLookup {
 
     private TransactionalIdLookup() {}
 
-    /** Omits an ID that has expired, or that this client may not describe. */
+    /**
+     * Omits an ID that has expired, or that this client may not describe. Fails instead of finding none unless every
+     * coordinator has answered.
+     */
     static CompletableFuture<List<TransactionState>> listTransactionalIds(RequestLoop loop, long producerId) {
-        return loop.call(
-                        Route.ANY_BROKER,
-                        POLICY,
-                        new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
-                        MetadataResponse.class::cast)
-                .thenCompose(metadata -> metadata.brokers().stream()
+        return fetchMetadata(loop)
+                .thenCompose(before -> before.brokers().stream()
                         .map(broker -> askBroker(loop, broker, producerId))
                         .reduce((first, second) -> first.thenCombine(second, Stream::concat))
-                        .orElseThrow())
-                .thenApply(Stream::toList);
+                        .orElseThrow()
+                        .thenApply(Stream::toList)
+                        .thenCompose(states -> !states.isEmpty()
+                                ? CompletableFuture.completedFuture(states)
+                                : fetchMetadata(loop).thenApply(after -> {
+                                    if (!getLeaderEpochs(before).equals(getLeaderEpochs(after))) {
+                                        throw new CoordinatorNotAvailableException("a leader of "
+                                                + ClusterState.TRANSACTION_LOG + " has changed during the lookup");
+                                    }
+                                    return states;
+                                })));
+    }
+
+    private static CompletableFuture<MetadataResponse> fetchMetadata(RequestLoop loop) {
+        return loop.call(
+                Route.ANY_BROKER,
+                POLICY,
+                new MetadataRequest.Builder(List.of(ClusterState.TRANSACTION_LOG), /* allowAutoTopicCreation= */ false),
+                MetadataResponse.class::cast);
+    }
+
+    /** Returns the epochs by partition, and throws if a partition's leader is not among the brokers of {@code metadata}. */
+    private static Map<Integer, Optional<Integer>> getLeaderEpochs(MetadataResponse metadata) {
+        Map<Integer, Optional<Integer>> epochs = new HashMap<>();
+        for (var topic : metadata.topicMetadata()) {
+            for (var partition : topic.partitionMetadata()) {
+                if (partition
+                        .leaderId
+                        .filter(metadata.brokersById()::containsKey)
+                        .isEmpty()) {
+                    throw new CoordinatorNotAvailableException(partition.topicPartition + " has no leader");
+                }
+                epochs.put(partition.partition(), partition.leaderEpoch);
+            }
+        }
+        return epochs;
     }
 
     private static CompletableFuture<Stream<TransactionState>> askBroker(

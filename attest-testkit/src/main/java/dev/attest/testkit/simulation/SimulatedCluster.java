@@ -8,8 +8,10 @@ import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -57,6 +59,7 @@ public final class SimulatedCluster {
     private String clusterId;
     private final Map<String, Topic> topics = new HashMap<>();
     private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
+    private final Set<Long> forgottenProducerIds = new HashSet<>();
     private final Map<TopicPartition, PublishedOffset> groupOffsets = new HashMap<>();
     private boolean isStateFlagSet;
     private @Nullable Route stateFlagRoute;
@@ -204,8 +207,14 @@ public final class SimulatedCluster {
                 .anyMatch(id -> id.getKafkaProducerId() == producerId && id.hasAllMarkers());
     }
 
+    /** Makes the coordinators unable to identify the producers so far, as after a loss or an expiry of their IDs. */
+    public void forgetTransactionalIds() {
+        transactionalIds.values().forEach(id -> forgottenProducerIds.add(id.getKafkaProducerId()));
+    }
+
     boolean isSessionProducer(long producerId) {
-        return transactionalIds.values().stream().anyMatch(id -> id.getKafkaProducerId() == producerId);
+        return !forgottenProducerIds.contains(producerId)
+                && transactionalIds.values().stream().anyMatch(id -> id.getKafkaProducerId() == producerId);
     }
 
     public SimulatedTransactionLog getTransactionLog() {
