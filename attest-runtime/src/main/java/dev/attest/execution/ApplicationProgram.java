@@ -120,7 +120,11 @@ public final class ApplicationProgram implements Program {
         boolean isOrdered = progress.attributes().containsKey(StreamClocks.ATTRIBUTE_NAME)
                 || (level.isAtLeast(FeatureLevel.LEVEL_3)
                         && (StageOrder.usesTime(application) || VersionedTable.hasMergedTable(application)));
-        return isOrdered && StageOrder.isSupported(application) ? List.of(StageBuffer.DEFINITION) : List.of();
+        // Without its last stage, a task reads the replaced rows until its time has reached that of the former depth 0.
+        boolean needsBuffer = StageOrder.isSupported(application)
+                ? isOrdered
+                : StreamClocks.readDepths(progress).getTimeMs(0) > progress.streamTimeMs();
+        return needsBuffer ? List.of(StageBuffer.DEFINITION) : List.of();
     }
 
     @Override

@@ -184,9 +184,15 @@ final class Scheduler {
         scope.getLookups().replaceCaller(caller);
     }
 
+    /** Sets the {@link StageOrigin#dueTimeMs} of the current step's records. */
+    void setDueTimeMs(long timeMs) {
+        scope.getTime().setDueTimeMs(timeMs);
+    }
+
     private void runAction(Schedule schedule, byte[] queueKey) {
         long dueMs = TimePrefix.getTimeMs(queueKey);
         schedule.beginCall().run();
+        setDueTimeMs(dueMs);
         RecordTransaction transaction = scope.getTransaction();
         scope.getOutputs().setDefaults(dueMs + schedule.timestampOffsetMs(), null);
         transaction.begin();

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The unprocessed records of one stage and one depth, in a store. They are sorted by <em>merge time</em>: the largest valid
  * timestamp among a record and the buffered ones before it from the same task, whose order is thus kept.
+ *
+ * <p>A handler's record with a timestamp below its {@linkplain StageOrigin#dueTimeMs due time} is <em>backdated</em>. Its merge
+ * time is the due time, and it precedes the other records and the handlers of that time ({@code journal/window-results-in-a-stage.md}).
  */
 final class StageBuffer {
     static final StoreDefinition DEFINITION = new StoreDefinition("#stage-buffer", StoreDefinition.Kind.KEY_VALUE, 0);
@@ -33,6 +36,11 @@ final class StageBuffer {
     private static final int TASK_FIELD = 1;
     private static final int SEQUENCE_FIELD = 2;
     private static final int SOURCE_FIELD = 3;
+    private static final int DUE_TIME_FIELD = 4;
+
+    /** Set in {@link #TASK_FIELD} of a backdated record, whose {@link #TIME_FIELD} is 1 less than its merge time. */
+    private static final long BACKDATED_FLAG = 1L << 62;
+
     private static final long INPUT_ID_MASK = 0xFFFF_FFFFL;
     private static final int NO_EPOCH = -1;
 
@@ -52,15 +60,24 @@ final class StageBuffer {
     }
 
     /** {@code defect} is the result of {@link FetchedRecords#getDefect}; a negative {@code timeMs} is invalid. */
-    void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable String defect, long sourceId, long timeMs) {
-        addValue(encodeRecord(record, defect), sourceId, timeMs);
+    void addRecord(
+            ConsumerRecord<byte[], byte[]> record,
+            @Nullable String defect,
+            long sourceId,
+            long timeMs,
+            long dueTimeMs) {
+        addValue(
+                encodeRecord(record, defect),
+                sourceId,
+                Math.max(2 * Math.max(timeMs, 0), 2 * dueTimeMs - 1),
+                dueTimeMs);
     }
 
     /** Moves the first record to {@code target}, and returns the size of its value. */
     int moveFirst(StageBuffer target) {
         byte[] key = Objects.requireNonNull(records.peekKey());
         byte[] value = Objects.requireNonNull(store.get(key));
-        target.addValue(value, readSourceId(key), readField(key, TIME_FIELD));
+        target.addValue(value, readSourceId(key), readRank(key), readDueTimeMs(key));
         removeFirst();
         return value.length;
     }
@@ -69,33 +86,44 @@ final class StageBuffer {
         return records.peekKey() == null;
     }
 
-    private void addValue(byte[] value, long sourceId, long timeMs) {
+    private void addValue(byte[] value, long sourceId, long minRank, long dueTimeMs) {
         long taskId = sourceId & ~INPUT_ID_MASK;
-        long mergeTimeMs = timeMs;
+        long rank = minRank;
         // A stored key can name a single input, and a record of unknown origin can be an earlier one of any task.
         for (long id : new long[] {taskId, sourceId, StageOrigin.UNKNOWN.sourceId()}) {
-            mergeTimeMs = Math.max(mergeTimeMs, readField(store.get(encodeKey(SOURCE_KEY, id)), TIME_FIELD));
+            rank = Math.max(rank, readRank(store.get(encodeKey(SOURCE_KEY, id))));
         }
         long sequence = readField(store.get(encodeKey(LAST_ADDED_KEY)), SEQUENCE_FIELD) + 1;
-        byte[] key = encodeKey(RECORD_KEY, mergeTimeMs, taskId | INPUT_ID_MASK, sequence, taskId);
+        long[] fields = {
+            rank / 2, taskId | INPUT_ID_MASK | (rank % 2 == 0 ? 0 : BACKDATED_FLAG), sequence, taskId, dueTimeMs
+        };
+        byte[] key = encodeKey(RECORD_KEY, dueTimeMs > 0 ? fields : Arrays.copyOf(fields, DUE_TIME_FIELD));
         store.put(encodeKey(LAST_ADDED_KEY), key);
         records.put(key, value);
         store.put(encodeKey(SOURCE_KEY, taskId), key);
-        if (mergeTimeMs > getMaxTimeMs()) {
-            maxTimeMs = mergeTimeMs;
+        if (readMergeTimeMs(key) > getMaxTimeMs()) {
+            maxTimeMs = readMergeTimeMs(key);
             store.put(encodeKey(MAX_TIME_KEY), key);
         }
     }
 
     long getFirstTimeMs() {
         byte[] key = records.peekKey();
-        return key == null ? EMPTY : readField(key, TIME_FIELD);
+        return key == null ? EMPTY : readMergeTimeMs(key);
+    }
+
+    boolean isFirstBackdated() {
+        return readRank(records.peekKey()) % 2 != 0;
+    }
+
+    long getFirstDueTimeMs() {
+        return readDueTimeMs(Objects.requireNonNull(records.peekKey()));
     }
 
     /** Returns the last record's merge time, or 0. */
     long getMaxTimeMs() {
         if (maxTimeMs < 0) {
-            maxTimeMs = readField(store.get(encodeKey(MAX_TIME_KEY)), TIME_FIELD);
+            maxTimeMs = readMergeTimeMs(store.get(encodeKey(MAX_TIME_KEY)));
         }
         return maxTimeMs;
     }
@@ -130,6 +158,19 @@ final class StageBuffer {
             store.delete(encodeKey(MAX_TIME_KEY));
             store.delete(encodeKey(LAST_ADDED_KEY));
         }
+    }
+
+    /** Returns twice the merge time, less 1 for a backdated record, or 0 for a null {@code key}. */
+    private static long readRank(byte @Nullable [] key) {
+        return 2 * readField(key, TIME_FIELD) + ((readField(key, TASK_FIELD) & BACKDATED_FLAG) == 0 ? 0 : 1);
+    }
+
+    private static long readMergeTimeMs(byte @Nullable [] key) {
+        return (readRank(key) + 1) / 2;
+    }
+
+    private static long readDueTimeMs(byte[] key) {
+        return key.length > PREFIX_BYTES + DUE_TIME_FIELD * Long.BYTES ? readField(key, DUE_TIME_FIELD) : 0;
     }
 
     private static long readSourceId(byte[] key) {

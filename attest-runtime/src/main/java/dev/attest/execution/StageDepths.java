@@ -90,6 +90,12 @@ final class StageDepths {
         }
     }
 
+    /** Returns whether the committed layout has a source of depth 1. */
+    static boolean hasWaitingSources(InputProgress progress) {
+        String attribute = progress.attributes().get(ATTRIBUTE_NAME);
+        return attribute != null && !attribute.split(";", -1)[3].isEmpty();
+    }
+
     private void changeLayout(int formerMaxDepth, List<String> formerWaitingSources, InputProgress progress) {
         Set<String> raisedSources = new TreeSet<>(layout.waitingSources());
         raisedSources.removeIf(topic ->

@@ -170,7 +170,9 @@ final class StageLevel {
             if (source != null
                     && (stage == null
                             || sourceTimeMs < stageTimeMs
-                            || (sourceTimeMs == stageTimeMs && source.isDeclaredBefore(stage.input())))) {
+                            || (sourceTimeMs == stageTimeMs
+                                    && !stage.buffer().isFirstBackdated()
+                                    && source.isDeclaredBefore(stage.input())))) {
                 if (isAfterHandler) {
                     // An untimed stage has later records, so this cycle cannot complete.
                     endCycle();
@@ -178,7 +180,7 @@ final class StageLevel {
                 }
                 return processRecord.applyAsLong(source);
             }
-            return processFirst(Objects.requireNonNull(stage), processRecord);
+            return processFirst(Objects.requireNonNull(stage), current, dueWork, processRecord);
         }
         if (current.timeMs() > clocks.getTimeMs(depth)) {
             dueWork.advanceTime(current.timeMs());
@@ -204,7 +206,19 @@ final class StageLevel {
         return false;
     }
 
-    private static long processFirst(Stage stage, ToLongFunction<InputRunner<?, ?>> processRecord) {
+    private long processFirst(
+            Stage stage, Cycle current, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
+        if (stage.buffer().isFirstBackdated()) {
+            // An earlier cycle can have reached any time below the merge time, so the record always sees the last of
+            // them.
+            long limitMs = stage.input().getMode() == InputMode.UNTIMED ? current.timeMs() : Long.MAX_VALUE;
+            long timeMs = Math.min(stage.buffer().getFirstTimeMs() - 1, limitMs);
+            if (timeMs > clocks.getTimeMs(depth)) {
+                dueWork.advanceTime(timeMs);
+                return 1;
+            }
+        }
+        dueWork.setDueTimeMs(stage.buffer().getFirstDueTimeMs());
         InputQueue queue = stage.input().getQueue();
         queue.setRecords(stage.buffer().readFirst());
         long units = processRecord.applyAsLong(stage.input());
@@ -240,7 +254,11 @@ final class StageLevel {
         long firstTimeMs = StageBuffer.EMPTY;
         for (Stage stage : stages) {
             long timeMs = stage.buffer().getFirstTimeMs();
-            if (timeMs < firstTimeMs) {
+            if (timeMs < firstTimeMs
+                    || (first != null
+                            && timeMs == firstTimeMs
+                            && stage.buffer().isFirstBackdated()
+                            && !first.buffer().isFirstBackdated())) {
                 first = stage;
                 firstTimeMs = timeMs;
             }

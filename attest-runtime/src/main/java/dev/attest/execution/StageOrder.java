@@ -136,20 +136,7 @@ final class StageOrder {
     }
 
     private void addVersionedTables() {
-        RowVersions versions = new RowVersions(
-                context.state().getKeyValueStore(StageBuffer.DEFINITION.name()), scope.getTransaction());
-        Map<String, List<InputRunner<?, ?>>> inputsByStore = new LinkedHashMap<>();
-        for (InputRunner<?, ?> source : sources) {
-            KeyValueSpec<?, ?> table = source.getBinding().findMaterializedStore();
-            if (table != null && source.getMode() == InputMode.MERGED) {
-                scope.getLookups().excludeStore(table.name());
-                inputsByStore
-                        .computeIfAbsent(StoreLayout.getName(table), name -> new ArrayList<>())
-                        .add(source);
-            }
-        }
-        inputsByStore.forEach((name, inputs) ->
-                scope.getStores().addVersionedTable(name, new VersionedTable(name, inputs, versions, scope)));
+        RowVersions versions = VersionedTable.addTables(sources, scope, context);
         steps.put(
                 new MergeGroup(List.of(), List.of()),
                 (dueWork, action) -> versions.purgeVersion(clocks.getTimeMs(clocks.getMaxDepth())) ? 1 : 0);
@@ -415,7 +402,12 @@ final class StageOrder {
         heldSources.recordOrigin(origin);
         levels.get(depths.assignDepth(stage.getTopic(), origin))
                 .getBuffer(stages.indexOf(stage))
-                .addRecord(record, records.getDefect(), depths.computeSourceId(stage.getTopic(), origin), timeMs);
+                .addRecord(
+                        record,
+                        records.getDefect(),
+                        depths.computeSourceId(stage.getTopic(), origin),
+                        timeMs,
+                        origin.dueTimeMs());
         stage.getQueue().removeFirst();
         return TaskExecution.computeUnits(record.serializedValueSize());
     }

@@ -52,6 +52,22 @@ final class StreamClocks {
         depth = getMaxDepth();
     }
 
+    /** Returns the clocks that the latest {@link StageOrder} has committed, none of them behind the time of {@code progress}. */
+    static StreamClocks readDepths(InputProgress progress) {
+        StreamClocks clocks = new StreamClocks(progress.streamTimeMs());
+        clocks.addDepths(0, progress);
+        return clocks;
+    }
+
+    /** Keeps the windows closed that {@code former} has closed. */
+    void retainHandlerTimes(StreamClocks former) {
+        former.handlerClocks.forEach((name, clock) -> {
+            if (!clock.isUnwritten()) {
+                getHandlerClock(name).minTimeMs = clock.getHandlerTimeMs();
+            }
+        });
+    }
+
     int getMaxDepth() {
         return timesMs.length - 1;
     }

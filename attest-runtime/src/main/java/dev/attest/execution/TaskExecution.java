@@ -50,6 +50,9 @@ final class TaskExecution implements Execution {
     private final @Nullable StageTime stageTime;
     private final @Nullable StageOrder stageOrder;
 
+    /** The rows that a previous version's {@link StageOrder} has kept, if this version has none. */
+    private final @Nullable RowVersions remainingVersions;
+
     /** The {@link #inputs}, and then the runners of buffered records. */
     private final List<InputRunner<?, ?>> runners = new ArrayList<>();
 
@@ -75,7 +78,11 @@ final class TaskExecution implements Execution {
                 ? null
                 : new DeadLetters(
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
-        boolean isOrdered = definitions.contains(StageBuffer.DEFINITION);
+        boolean hasBuffer = definitions.contains(StageBuffer.DEFINITION);
+        boolean isOrdered = hasBuffer && StageOrder.isSupported(application);
+        if (!isOrdered) {
+            scope.getTime().removeDepths(context.progress());
+        }
         int mergedCount = 0;
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             mergedCount += binding.mode() == InputMode.MERGED ? 1 : 0;
@@ -92,6 +99,10 @@ final class TaskExecution implements Execution {
         }
         tables = new TableGate(inputs, isOrdered, scope, context);
         stageOrder = isOrdered ? new StageOrder(application, inputs, scope, context) : null;
+        List<InputRunner<?, ?>> sources = inputs.stream()
+                .filter(input -> !input.getChecks().isRepartitionStage())
+                .toList();
+        remainingVersions = hasBuffer && !isOrdered ? VersionedTable.addTables(sources, scope, context) : null;
         groups = stageOrder == null ? MergeGroup.createGroups(inputs) : stageOrder.listGroups();
         runners.addAll(inputs);
         runners.addAll(stageOrder == null ? List.of() : stageOrder.listBufferedRunners());
@@ -356,6 +367,10 @@ final class TaskExecution implements Execution {
             }
             if (stageOrder != null) {
                 return stageOrder.runStep(group, dueWork, input -> processRecord(input, dueWork));
+            }
+            if (remainingVersions != null
+                    && remainingVersions.purgeVersion(scope.getTime().getStreamTimeMs())) {
+                return 1;
             }
             InputRunner<?, ?> input = queries.isDraining() && !group.isNeededToDrain() ? null : group.selectInput();
             return input == null ? 0 : processRecord(input, dueWork);

@@ -268,7 +268,8 @@ final class TaskScope implements TaskContext {
                         clocks.getDepth() + 1,
                         getPartition(),
                         currentInput == null ? 0 : currentInput.getInputId(),
-                        stageDepths.findLayoutId());
+                        stageDepths.findLayoutId(),
+                        time.getDueTimeMs());
     }
 
     boolean isRecordRepartitioned() {

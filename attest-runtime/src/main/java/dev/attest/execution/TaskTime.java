@@ -27,6 +27,9 @@ public final class TaskTime {
     private long minWriteTimeMs;
     private boolean isDeferred;
 
+    /** The {@link StageOrigin#dueTimeMs} of the current call's records. */
+    private long dueTimeMs;
+
     /** The largest valid timestamp so far, while stream time is deferred. */
     private long pendingTimeMs;
 
@@ -72,6 +75,17 @@ public final class TaskTime {
         clocks.addDepths(maxDepth, progress);
         queryTimes.setMaxDepth(maxDepth);
         pendingTimeMs = 0;
+    }
+
+    /** Without a {@link StageOrder}, continues from the time of the sources that a previous version's one had at depth 1. */
+    void removeDepths(InputProgress progress) {
+        StreamClocks former = StreamClocks.readDepths(progress);
+        clocks.retainHandlerTimes(former);
+        if (StageDepths.hasWaitingSources(progress)
+                && former.getMaxDepth() > 0
+                && pendingTimeMs == former.getTimeMs(0)) {
+            pendingTimeMs = former.getTimeMs(1);
+        }
     }
 
     /** Returns the stream time of the current depth. */
@@ -144,7 +158,16 @@ public final class TaskTime {
         minVisibleTimeMs = pendingTimeMs;
     }
 
+    long getDueTimeMs() {
+        return dueTimeMs;
+    }
+
+    void setDueTimeMs(long timeMs) {
+        dueTimeMs = timeMs;
+    }
+
     void endRecord() {
+        dueTimeMs = 0;
         clocks.setDepth(clocks.getMaxDepth());
         isRecordUntimed = false;
         minWriteTimeMs = 0;

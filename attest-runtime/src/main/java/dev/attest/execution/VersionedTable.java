@@ -2,10 +2,14 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
+import dev.attest.api.KeyValueSpec;
 import dev.attest.execution.RowVersions.Version;
+import dev.attest.program.ExecutionContext;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +33,25 @@ final class VersionedTable implements KeyValueBuffer {
         this.versions = versions;
         this.inputs = inputs;
         time = scope.getTime();
+    }
+
+    /** Versions the store of each merged {@code materialize} input among {@code sources}, and returns the replaced rows. */
+    static RowVersions addTables(List<InputRunner<?, ?>> sources, TaskScope scope, ExecutionContext context) {
+        RowVersions versions = new RowVersions(
+                context.state().getKeyValueStore(StageBuffer.DEFINITION.name()), scope.getTransaction());
+        Map<String, List<InputRunner<?, ?>>> inputsByStore = new LinkedHashMap<>();
+        for (InputRunner<?, ?> source : sources) {
+            KeyValueSpec<?, ?> table = source.getBinding().findMaterializedStore();
+            if (table != null && source.getMode() == InputMode.MERGED) {
+                scope.getLookups().excludeStore(table.name());
+                inputsByStore
+                        .computeIfAbsent(StoreLayout.getName(table), name -> new ArrayList<>())
+                        .add(source);
+            }
+        }
+        inputsByStore.forEach((name, inputs) ->
+                scope.getStores().addVersionedTable(name, new VersionedTable(name, inputs, versions, scope)));
+        return versions;
     }
 
     static boolean hasMergedTable(Application application) {

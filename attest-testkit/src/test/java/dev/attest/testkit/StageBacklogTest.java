@@ -2,6 +2,7 @@ package dev.attest.testkit;
 
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
@@ -9,10 +10,12 @@ import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowHandler;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.execution.ApplicationProgram;
@@ -34,6 +37,7 @@ class StageBacklogTest {
     private static final int RECORD_COUNT = 20;
     private static final Topic<String, String> ROWS = Fixtures.createTopic("rows");
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> SECOND_STAGE = Topic.managed("second", Serdes.String(), Serdes.String());
     private static final KeyValueSpec<String, String> TABLE =
             KeyValueSpec.of("table", Serdes.String(), Serdes.String());
     private static final WindowedSetSpec<String, String> SEEN =
@@ -172,6 +176,130 @@ class StageBacklogTest {
         driver.send(Fixtures.createTopic("last"), "key", "last", 40_000);
 
         assertThat(readValues(driver)).containsExactly("first old", "second new", "last");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1,MERGED,true",
+        "1,MERGED,false",
+        "2,MERGED,true",
+        "2,MERGED,false",
+        "1,UNTIMED,true",
+        "1,UNTIMED,false"
+    })
+    void windowResultJoinsTheLastRowBeforeItsDueTime(int stageCount, InputMode mode, boolean isBacklog) {
+        WindowSpec<String, Long> counts = createWindows("counts", 5);
+        ApplicationBuilder builder = createBuilder()
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(TABLE))
+                .addInput(INPUT, InputMode.MERGED, countRecords(counts))
+                .addWindows(counts, emitCounts(stageCount == 1 ? SECOND_STAGE : STAGE))
+                .addOutput(SECOND_STAGE)
+                .addInput(SECOND_STAGE, mode, joinTable(OUTPUT));
+        if (stageCount == 2) {
+            builder.addRepartition(STAGE, Processors.forward(SECOND_STAGE));
+        }
+        TestDriver driver = new TestDriver(builder.build());
+
+        for (int second : new int[] {0, 9, 12, 14, 15, 19, 24, 25}) {
+            driver.send(ROWS, "key", "row" + second, second * 1_000L);
+            driver.send(INPUT, "key", "", second * 1_000L + 200);
+            if (!isBacklog && second != 14) {
+                driver.processInput();
+            }
+        }
+
+        assertThat(Fixtures.readLines(driver)).containsExactly("key=2 row14@9999", "key=4 row24@19999");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void resultsOfOneWindowFromDifferentTasksFollowTheOrderOfTheStages(int graceSeconds) {
+        WindowSpec<String, Long> views = createWindows("views", graceSeconds);
+        WindowSpec<String, Long> clicks = createWindows("clicks", graceSeconds);
+        TestDriver driver = new TestDriver(
+                createBuilder()
+                        .addInput(ROWS, InputMode.MERGED, countRecords(views))
+                        .addInput(INPUT, InputMode.MERGED, countRecords(clicks))
+                        .addWindows(views, emitCounts(STAGE))
+                        .addWindows(clicks, emitCounts(SECOND_STAGE))
+                        .addRepartition(
+                                STAGE,
+                                task -> record ->
+                                        task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))
+                        .addRepartition(SECOND_STAGE, joinTable(OUTPUT))
+                        .build(),
+                3);
+        int receiver = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), 3);
+
+        for (int index = 0; index < 4; index++) {
+            for (int count = 0; count <= index; count++) {
+                driver.sendToPartition(INPUT, (receiver + 1) % 3, "key", "", index * 10_000L + 6_000);
+                driver.processInput();
+                driver.sendToPartition(ROWS, (receiver + 2) % 3, "key", "", index * 10_000L + 6_000);
+            }
+        }
+
+        assertThat(readValues(driver)).containsExactly("1 1", "2 2", "3 3");
+    }
+
+    @Test
+    void windowResultPrecedesTheNextStagesWindowWithTheSameDueTime() {
+        WindowSpec<String, Long> inner = createWindows("inner", 5);
+        WindowSpec<String, Long> outer = createWindows("outer", 5);
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(INPUT, InputMode.MERGED, countRecords(inner))
+                .addWindows(inner, emitCounts(STAGE))
+                .addRepartition(STAGE, countRecords(outer))
+                .addWindows(outer, emitCounts(OUTPUT))
+                .build());
+
+        driver.send(INPUT, "key", "", 0);
+        driver.send(INPUT, "key", "", 15_000);
+
+        assertThat(readValues(driver)).containsExactly("1");
+    }
+
+    @Test
+    void mergedSourceKeepsItsRowsAndItsTimeWhenTheOnlyStageIsRolledBack() {
+        Supplier<ApplicationBuilder> createVersion = () -> createBuilder()
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(TABLE))
+                .addInput(
+                        INPUT,
+                        InputMode.MERGED,
+                        task -> record -> task.getOutput(OUTPUT)
+                                .emit(
+                                        null,
+                                        task.getKeyValueStore(TABLE).get(record.requireKey()) + "@"
+                                                + task.getStreamTimeMs()))
+                .addInput(Fixtures.createTopic("untimed"), InputMode.UNTIMED, task -> record -> {});
+        Application staged = createVersion
+                .get()
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build();
+        Deployment deployment =
+                new Deployment(1, "input", "rows", "untimed", "output", STAGE.resolveName(TestDriver.APPLICATION_ID));
+        deployment.deploy(createVersion.get().build(), 0);
+        deployment.deploy(staged, 0);
+        deployment.killWorker(0);
+        for (int index = 1; index <= 3; index++) {
+            deployment.sendToAll("rows", "row" + index, index * 1_000L);
+            deployment.sendToAll("input", "", index * 1_000L + 500);
+        }
+        var lagging = deployment.cluster.getPartition(new TopicPartition("rows", 1));
+        lagging.beginOutage();
+        deployment.deploy(staged, 0);
+        assertThat(deployment.readValues("output", 0)).isEmpty();
+
+        deployment.killWorker(0);
+        lagging.endOutage();
+        deployment.deploy(createVersion.get().build(), 0);
+        deployment.scheduler.runFor(120_000);
+
+        assertThat(deployment.readValues("output", 0)).containsExactly("row1@1500", "row2@2500", "row3@3500");
+    }
+
+    private static Function<TaskContext, WindowHandler<String, Long>> emitCounts(Topic<String, String> output) {
+        return task -> (key, window, count) -> task.getOutput(output).emit(key, count.toString());
     }
 
     private static KeyValueSpec<String, String> createExpiringStore(String name) {
