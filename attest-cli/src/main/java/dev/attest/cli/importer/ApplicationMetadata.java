@@ -58,6 +58,11 @@ record ApplicationMetadata(ControlView control) {
         return !Collections.disjoint(listPinnedIds(topic), other.listPinnedIds(topic));
     }
 
+    /** Returns whether the application uses the name {@code topic}, even if that topic has been recreated since. */
+    boolean usesTopic(String topic) {
+        return !listPinnedIds(topic).isEmpty();
+    }
+
     private List<UUID> listPinnedIds(String topic) {
         return control.getIdentities().stream()
                 .flatMap(identity -> Stream.ofNullable(identity.topics().get(topic)))

@@ -40,6 +40,7 @@ final class Predecessors {
     private final TaskReports tasks;
     private final Set<String> topicNames;
     private final @Nullable String exportedId;
+    private final @Nullable String replacedSourceId;
     private final Set<String> writerIds = new TreeSet<>();
     private final Set<String> importerIds = new LinkedHashSet<>();
     private final Set<String> outputTopics = new TreeSet<>();
@@ -64,7 +65,16 @@ final class Predecessors {
         String inputId = input.description().topicId().toString();
         exportedId = restore.findExportedApplication(inputId).orElse(null);
         Optional.ofNullable(exportedId).ifPresent(importerIds::add);
-        restore.findSourceApplication(inputId, own.describeOutput()).ifPresent(writerIds::add);
+        // A backup names no output for workers of 0.1.0, and a stale one after a recreation of that topic.
+        replacedSourceId = restore.findSourceApplication(inputId, own.describeOutput())
+                .or(() -> Optional.ofNullable(exportedId)
+                        .filter(id -> findMetadata(id)
+                                .filter(other -> sharesTopics(other, own))
+                                .isPresent()))
+                .orElse(null);
+        if (exportedId != null && (replacedSourceId != null || mayShareTopics(exportedId, own))) {
+            writerIds.add(exportedId);
+        }
         streamApplicationIds(topicNames)
                 .filter(id -> !id.equals(tasks.applicationId()) && !id.equals(groupId) && !isExported(id))
                 .toList()
@@ -75,7 +85,7 @@ final class Predecessors {
                         rethrowUnlessDeleted(e, id, input.admin(), topicNames);
                     }
                 });
-        addDeletedSuccessor();
+        addSuccessors();
         isForeignGroup = groupId != null && !isExported(groupId) && !isApplication(groupId, topicNames);
         if (groupId != null && !isForeignGroup) {
             writerIds.add(groupId);
@@ -172,10 +182,7 @@ final class Predecessors {
         Set<String> successors;
         try {
             successors = listSuccessors(id);
-            if (!findMetadata(id)
-                    .map(other ->
-                            other.sharesTopic(own, input.description().name()) && other.sharesTopic(own, outputTopic))
-                    .orElseGet(() -> !input.fetchCommitted(id).isEmpty())) {
+            if (!mayShareTopics(id, own)) {
                 return;
             }
         } catch (AuthorizationException e) {
@@ -193,6 +200,19 @@ final class Predecessors {
             importerIds.add(id);
             outputTopics.add(outputTopic);
         }
+    }
+
+    /** Without identity records, the output of {@code id} is unknown, so its group's offsets in the input decide. */
+    private boolean mayShareTopics(String id, ApplicationMetadata own) {
+        return findMetadata(id)
+                .map(other -> sharesTopics(other, own))
+                .orElseGet(() -> !input.fetchCommitted(id).isEmpty());
+    }
+
+    /** Outputs are compared by name, because a repin of a recreated output halts no task. */
+    private boolean sharesTopics(ApplicationMetadata other, ApplicationMetadata own) {
+        return other.sharesTopic(own, input.description().name())
+                && other.usesTopic(own.findOutputTopic().orElseThrow());
     }
 
     /** Returns the applications that have written the results since the snapshot, which can be in different outputs. */
@@ -228,11 +248,15 @@ final class Predecessors {
                 endOffsets);
     }
 
-    /** An earlier restore can have been reset. */
-    private void addDeletedSuccessor() {
-        if (exportedId != null) {
-            listSuccessors(exportedId).stream()
-                    .filter(id -> !isApplication(id, topicNames))
+    /**
+     * Adds the applications that have continued an importer's state, in any output. One that has been reset counts only as a
+     * successor of the exported application, since it can otherwise precede the snapshot.
+     */
+    private void addSuccessors() {
+        for (String importerId : List.copyOf(importerIds)) {
+            listSuccessors(importerId).stream()
+                    .filter(id -> !id.equals(tasks.applicationId()))
+                    .filter(id -> isExported(importerId) || isApplication(id, topicNames))
                     .forEach(importerIds::add);
         }
     }

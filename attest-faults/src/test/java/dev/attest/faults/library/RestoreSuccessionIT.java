@@ -1,0 +1,89 @@
+package dev.attest.faults.library;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Applications that replace each other repeat no result and omit no import. */
+class RestoreSuccessionIT {
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = MigratingApplication.startCluster(directory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void exportedApplicationIsFencedAfterItsOutputIsRecreated(boolean isRepinned) throws IOException {
+        String id = "repinned." + isRepinned;
+        try (var source = createApplication(id, id);
+                var target = createApplication(id + ".next", id)) {
+            ExportedState backup = exportFirstPayment(source);
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of(id + "-output")).all());
+            ClusterAdmin.createTopic(cluster.getAdmin(), id + "-output", 1, Map.of());
+            if (isRepinned) {
+                source.runRecover("repin");
+            }
+            importBackup(target, backup, "--output=" + id + "-output");
+
+            assertThat(target.cutOver(backup).requireExitCode(0)).contains("Halted and fenced application " + id);
+            assertThat(source.getJob().runCommand("recover").requireExitCode(1)).contains("has replaced " + id);
+        }
+    }
+
+    @Test
+    void restoreIntoAnotherOutputNeedsTheImportsOfAnEarlierRestore() throws IOException {
+        try (var first = createApplication("first", "first");
+                var second = createApplication("second", "first");
+                var third = createApplication("third", "first")) {
+            ExportedState backup = exportFirstPayment(first);
+            importBackup(second, backup, "--output=first-output");
+            second.cutOver(backup).requireExitCode(0);
+            second.importTotals("m,EUR,5000,5").requireExitCode(0);
+            second.stopWorker();
+            importBackup(third, backup, "--output=third-output");
+
+            assertThat(third.cutOver(backup).requireExitCode(2)).contains("1 file(s) of first and second");
+            third.importTotals("m,EUR,5000,5").requireExitCode(0);
+            assertThat(third.cutOver(backup).requireExitCode(0)).doesNotContain("Halted and fenced");
+            first.sendPayment(0, "m", "b", 10);
+            assertThat(third.readResults(1).get(0)).contains("\"total_minor\":5110,");
+        }
+    }
+
+    private static MigratingApplication createApplication(String id, String inputOwner) {
+        return new MigratingApplication(cluster, directory, id, inputOwner, 1);
+    }
+
+    /** Returns a backup with a total of 100. The worker of {@code source} is stopped afterwards. */
+    private static ExportedState exportFirstPayment(MigratingApplication source) throws IOException {
+        source.startWorker();
+        source.sendPayment(0, "m", "a", 100);
+        assertThat(source.readResults(1)).hasSize(1);
+        source.stopWorker();
+        return source.exportState();
+    }
+
+    private static void importBackup(MigratingApplication target, ExportedState backup, String outputOption)
+            throws IOException {
+        target.startWorker("--await-cutover", outputOption);
+        target.importFiles(backup.listFiles("")).requireExitCode(0);
+    }
+}
