@@ -77,7 +77,8 @@ final class DepthInference {
         }
         if (needsMergeDepths) {
             // Only factories have run so far, so all tasks and executions get the same result.
-            depths.setMergeDepths(topic -> lookups.inferMergeDepth(lookups.getProcessor(topic), sourceDepths));
+            depths.setMergeDepths(
+                    topic -> lookups.inferMergeDepth(lookups.getProcessor(topic), this::findStaticSourceDepth));
             needsMergeDepths = false;
         }
         List<Runnable> moves = listMoves(dueWork);
@@ -143,6 +144,14 @@ final class DepthInference {
         return depth == UNKNOWN_DEPTH && depths.findProvisionalDepth(topic) > 0
                 ? depths.findProvisionalDepth(topic)
                 : Math.min(depth, clocks.getMaxDepth());
+    }
+
+    /** Like {@link #sourceDepths}, but without the pin of a {@link TableDepth}, which differs between executions. */
+    private int findStaticSourceDepth(String topic) {
+        boolean mayWait = lookups.isDeclaredTable(topic)
+                && !lookups.sharesStore(
+                        topic, other -> !lookups.isDeclaredTable(other) && sourceDepths.applyAsInt(other) == 0);
+        return mayWait ? 1 : sourceDepths.applyAsInt(topic);
     }
 
     private int findKnownDepth(String topic) {

@@ -43,6 +43,7 @@ final class LookupGraph {
     private final Map<String, Caller> processors = new LinkedHashMap<>();
     private final Map<String, Caller> handlers = new LinkedHashMap<>();
     private final Set<String> versionedStoreNames = new HashSet<>();
+    private final Set<String> declaredTableTopics = new HashSet<>();
     private @Nullable Caller currentCaller;
     private Runnable listener = () -> {};
 
@@ -70,6 +71,15 @@ final class LookupGraph {
     /** Ignores the lookups of a {@link VersionedTable}, which any depth can read. */
     void excludeStore(String storeName) {
         versionedStoreNames.add(storeName);
+    }
+
+    /** Adds an input whose depth is that of {@link TableDepth}. */
+    void addDeclaredTable(String topic) {
+        declaredTableTopics.add(topic);
+    }
+
+    boolean isDeclaredTable(String topic) {
+        return declaredTableTopics.contains(topic);
     }
 
     void recordStore(String storeName) {
@@ -126,22 +136,28 @@ final class LookupGraph {
     }
 
     /**
-     * Returns the depth at which {@code stage} must merge the records of writers of different depths. Returns 0 if it has no
-     * such writers, or if that depth would separate it from another stage with which it shares a store.
+     * Returns the depth at which {@code stage} merges all its records, which is 1 more than that of its deepest known writer.
+     * Returns 0 if that would separate it from another stage with which it shares a store.
      */
     int inferMergeDepth(Caller stage, ToIntFunction<String> sourceDepths) {
-        var writerDepths = listWriters(stage).stream()
+        int writerDepth = listWriters(stage).stream()
                 .mapToInt(writer -> inferDepth(writer, sourceDepths))
-                .filter(depth -> depth != UNKNOWN_DEPTH)
-                .summaryStatistics();
-        if (writerDepths.getMin() >= writerDepths.getMax() || isReachable(stage, stage, new HashSet<>())) {
+                .reduce(UNKNOWN_DEPTH, Math::max);
+        if (isReachable(stage, stage, new HashSet<>())) {
             return 0;
         }
         boolean sharesWithLowerDepth = processors.values().stream()
                 .filter(other -> !Collections.disjoint(other.storeNames, stage.storeNames))
                 .mapToInt(other -> inferDepth(other, sourceDepths))
-                .anyMatch(depth -> depth > 0 && depth <= writerDepths.getMax());
-        return sharesWithLowerDepth ? 0 : writerDepths.getMax() + 1;
+                .anyMatch(depth -> depth > 0 && depth <= writerDepth);
+        return sharesWithLowerDepth ? 0 : writerDepth + 1;
+    }
+
+    /** Returns whether the processor of {@code topic} shares a store with that of a topic that matches {@code topicFilter}. */
+    boolean sharesStore(String topic, Predicate<String> topicFilter) {
+        Set<String> storeNames = getProcessor(topic).storeNames;
+        return processors.values().stream()
+                .anyMatch(other -> topicFilter.test(other.name) && !Collections.disjoint(other.storeNames, storeNames));
     }
 
     private boolean isReachable(Caller source, Caller target, Set<Caller> visited) {

@@ -25,6 +25,7 @@ final class SourceCalls {
     SourceCalls(TableDepth tableDepth, List<InputRunner<?, ?>> stages, TaskScope scope) {
         this.scope = scope;
         this.tableDepth = tableDepth;
+        tableDepth.listTables().forEach(table -> scope.getLookups().addDeclaredTable(table.getTopic()));
         timedStages = stages.stream()
                 .filter(stage -> stage.getMode() != InputMode.UNTIMED)
                 .map(InputRunner::getTopic)

@@ -32,8 +32,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares a run with an upgrade to feature level 3, or with a new topology, to the run without that change.
@@ -123,9 +123,13 @@ class StageTopologyChangeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"MERGED:b:forward:x", "UNTIMED:b:forward:y stage:y:forward:x"})
-    void stageMergesWritersOfDifferentDepths(String secondWriter) {
-        String firstWriter = "UNTIMED:a:forward:x stage:x:track:s ";
+    @CsvSource({
+        "forward, MERGED:b:forward:x",
+        "forward, UNTIMED:b:forward:y stage:y:forward:x",
+        "forward-per-call, MERGED:b:forward:x"
+    })
+    void stageMergesWritersOfDifferentDepths(String firstAction, String secondWriter) {
+        String firstWriter = "UNTIMED:a:" + firstAction + ":x stage:x:track:s ";
         String reference = firstWriter + "UNTIMED:b:forward:x";
         String topology = firstWriter + secondWriter;
         for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
@@ -233,6 +237,9 @@ class StageTopologyChangeTest {
                 Topic<String, String> target = fields.length > 4 ? createStage(fields[4]) : OUTPUT;
                 Function<TaskContext, Processor<String, String>> factory = switch (fields[2]) {
                     case "forward" -> task -> createForwarder(task, createStage(fields[3]));
+                    case "forward-per-call" ->
+                        task -> record ->
+                                task.getOutput(createStage(fields[3])).emit(record.getKey(), record.getValue());
                     case "join" ->
                         task -> {
                             var unused = task.getKeyValueStore(createOrderSpec(fields[3]));
