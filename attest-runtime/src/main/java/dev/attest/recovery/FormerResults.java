@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.execution.ReplayDigest.ResultHash;
 import dev.attest.store.InputProgress;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,16 +13,26 @@ import org.jspecify.annotations.Nullable;
  * it uses the content, so it also holds in a mirror of the output.
  *
  * @param endOffset the offset of the current input from which later results begin
+ * @param endTimeMs the stream time at the last former result
  */
-record FormerResults(long endOffset, String fingerprint) {
+record FormerResults(long endOffset, String fingerprint, long endTimeMs) {
+    /** Whether a mirror of the output reaches the last former result. */
+    enum Coverage {
+        COMPLETE,
+        INCOMPLETE,
+        UNKNOWN
+    }
+
+    private static final String TIME_ATTRIBUTE = "former-results-time";
     private static final String ATTRIBUTE = "former-results";
     private static final String FORMAT_VERSION = "1";
 
     static FormerResults fromProgress(InputProgress progress) {
         String[] fields = progress.attributes().getOrDefault(ATTRIBUTE, "").split(";", 3);
+        long endTimeMs = Long.parseLong(progress.attributes().getOrDefault(TIME_ATTRIBUTE, "0"));
         return fields[0].equals(FORMAT_VERSION)
-                ? new FormerResults(Long.parseLong(fields[1]), fields[2])
-                : new FormerResults(0, "");
+                ? new FormerResults(Long.parseLong(fields[1]), fields[2], endTimeMs)
+                : new FormerResults(0, "", 0);
     }
 
     /** Returns {@code progress} with {@code last} as the last former result. Null keeps the present one. */
@@ -29,7 +40,34 @@ record FormerResults(long endOffset, String fingerprint) {
         SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
         String fingerprint = last == null ? fromProgress(progress).fingerprint() : computeFingerprint(last);
         attributes.put(ATTRIBUTE, FORMAT_VERSION + ";" + endOffset + ";" + fingerprint);
+        if (last != null) {
+            long endTimeMs = Math.max(progress.streamTimeMs(), last.id() == null ? 0 : last.timestampMs());
+            attributes.put(TIME_ATTRIBUTE, Long.toString(endTimeMs));
+        }
         return progress.withAttributes(attributes);
+    }
+
+    /** If {@code results} lack the last former result, their oldest one shows whether they end before it or start after it. */
+    Coverage findCoverage(SummaryReader.Tail results) {
+        if (fingerprint.isEmpty()) {
+            return Coverage.COMPLETE;
+        }
+        RecordSummary oldest = null;
+        long startTimeMs = 0;
+        for (Iterator<RecordSummary> iterator = results.iterateRecords(0); iterator.hasNext(); ) {
+            oldest = iterator.next();
+            if (isLastResult(oldest)) {
+                return Coverage.COMPLETE;
+            }
+            // A rejection can have any timestamp.
+            if (oldest.id() != null) {
+                startTimeMs = oldest.timestampMs();
+            }
+        }
+        if (oldest != null && oldest.inputOffset() < endOffset) {
+            return Coverage.INCOMPLETE;
+        }
+        return oldest == null || startTimeMs > endTimeMs ? Coverage.COMPLETE : Coverage.UNKNOWN;
     }
 
     boolean isLastResult(RecordSummary result) {

@@ -83,7 +83,8 @@ final class PositionPlan {
             requireAcceptance(
                     !isFormer || task.hasOffsetOfLastResult() || policy.isMatchConfirmed(),
                     "the offsets of " + topic + " have changed: offset " + (task.getEndOffset() - 1)
-                            + " does not hold the record of the last result. Give the first record without a result with --offset");
+                            + " does not hold the record of the last result. Give the first record without a result with --offset."
+                            + " If that result is another application's, and the task's own end at its position, pass --results-match");
             alignOffsets(task);
         }
         long offset = FormerPositions.getOffset(progress, topic);
@@ -235,13 +236,28 @@ final class PositionPlan {
             return;
         }
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
+        if (task.hasForeignLastResult(log, progress)) {
+            requirePositionStatement(task, handoverEnd);
+            return;
+        }
+        requireAcceptance(
+                task.getEndOffset() == 0
+                        || policy.maySkip()
+                        || policy.isMatchConfirmed()
+                        || !SummaryReader.hasRecords(log, task.input(), task.getEndOffset(), handoverEnd),
+                describeHandoverGap(task, handoverEnd)
+                        + ". Pass --results-match if the old system has written them, or --skip-results to continue without them");
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
         if (!policy.maySkip() && task.lacksResults(log, progress)) {
             requireAcceptance(
                     task.hasOffsetOfLastResult(),
                     "its last result belongs to an earlier history of " + topic
                             + ", so later results can be missing. Pass --skip-results to continue without them");
-            long offset = planRewind(task, findRewind(task, resultsEnd), resultsEnd, "");
+            long offset = planRewind(
+                    task,
+                    findRewind(task, resultsEnd),
+                    resultsEnd,
+                    ". Pass --skip-results to continue without the missing results");
             requireAcceptance(
                     offset >= task.inputs().getStartOffset(),
                     "results are missing from offset " + resultsEnd + " of " + topic + ", which no longer has offset "
@@ -261,6 +277,19 @@ final class PositionPlan {
             boolean canReplay = task.canReplay(records, task.countResultsFrom(startOffset), false);
             planReplay(task, offset, canReplay ? new OffsetRange(offset, resultsEnd) : null);
         }
+    }
+
+    /** A foreign last result above the position can also be that of a lost payment, which the state lacks. */
+    private void requirePositionStatement(TaskResults task, long handoverEnd) {
+        String topic = task.input().topic();
+        long offset = Math.max(handoverEnd, FormerPositions.getOffset(progress, topic));
+        requireAcceptance(
+                policy.isMatchConfirmed() || policy.mayRepeat() || (policy.maySkip() && task.getEndOffset() <= offset),
+                "the input cannot reproduce the last result in " + task.output() + ", which names offset "
+                        + (task.getEndOffset() - 1) + ": it belongs to another application or to an earlier history of "
+                        + topic
+                        + ". Reseed from a newer disk if there is one. Pass --results-match if the task's own results"
+                        + " end at offset " + offset + ", or else --repeat-results");
     }
 
     /** Returns whether lost commits have already read the current topic, and plans the replay of their results. */
@@ -312,16 +341,23 @@ final class PositionPlan {
         String topic = task.input().topic();
         long offset = FormerPositions.getOriginalOffset(position);
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
-        long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
-        int replayCount = isUncertain ? task.countResultsFrom(offset) : 0;
-        progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
+        String skipRemedy = describeSkipRemedy(offset);
         boolean isNewTopic = !FormerPositions.isUndecided(position)
                 && target.offset() == task.inputs().getStartOffset();
+        boolean lacksFormerResults = !isNewTopic && checkFormerResults(task, skipRemedy);
+        long resultsEnd = lacksFormerResults ? 0 : task.getEndOffset();
+        int replayCount = isUncertain && !lacksFormerResults ? task.countResultsFrom(offset) : 0;
+        progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
         if (replayCount == 0 && isNewTopic && hasAttributes()) {
             progress = ResultsStart.recordEnd(log, progress, task.output());
         }
         if (replayCount == 0
-                && (isNewTopic || (task.getEndOffset() == 0 && (offset <= resultsEnd || policy.isMatchConfirmed())))) {
+                && (isNewTopic || (task.getEndOffset() == 0 && (offset <= handoverEnd || policy.isMatchConfirmed())))) {
+            requireAcceptance(
+                    isNewTopic || offset == 0 || policy.hasPositionStatement(),
+                    "its state has the records of " + topic + " before the takeover, and the output has no result that"
+                            + " locates them. Give the record that had offset " + offset
+                            + ", and pass --results-match");
             return;
         }
         var alignment = MirrorAlignment.alignOffset(task, target.offset());
@@ -338,19 +374,15 @@ final class PositionPlan {
                     policy.mayRepeat(),
                     "the record at offset " + target.offset()
                             + remedy.formatted("is already in the state", "--repeat-results"));
-        } else if (isUncertain && resultsEnd < offset && alignment.hasInputAfterResults() && !policy.maySkip()) {
-            Rewind found = findRewind(task, resultsEnd);
-            // The payments that a cut-over has replayed have no results by which the mirror could locate them.
-            if (found != null && FormerPositions.getOffset(found.getProgress(), topic) < handoverEnd) {
-                found = null;
-            }
-            if (found != null || !policy.isMatchConfirmed()) {
-                offset = planRewind(
-                        task,
-                        found,
-                        resultsEnd,
-                        ", or --results-match if the former topic had only transaction markers and aborted records up to offset "
-                                + offset);
+        } else if (isUncertain && resultsEnd < offset && alignment.hasInputAfterResults()) {
+            if (lacksFormerResults || policy.maySkip()) {
+                requireAcceptance(
+                        policy.mayRepeat() || (!lacksFormerResults && policy.isMatchConfirmed()),
+                        "the record at offset " + target.offset() + " of " + topic
+                                + " can be in the state, and would then count as a duplicate" + skipRemedy
+                                + (lacksFormerResults ? "" : describeMatchRemedy(offset)));
+            } else {
+                offset = planMirrorRewind(task, offset, handoverEnd);
                 replayCount = task.countResultsFrom(offset);
             }
         }
@@ -363,12 +395,74 @@ final class PositionPlan {
         }
     }
 
+    /** Returns whether a mirror's output ends among the results of an earlier topic than the state's, if the policy accepts that. */
+    private boolean checkFormerResults(TaskResults task, String skipRemedy) {
+        FormerResults.Coverage coverage = task.former().findCoverage(task.results());
+        boolean isUnknown = coverage == FormerResults.Coverage.UNKNOWN;
+        if (coverage == FormerResults.Coverage.COMPLETE || (isUnknown && policy.isMatchConfirmed())) {
+            return false;
+        }
+        requireAcceptance(
+                policy.maySkip(),
+                "its state " + (isUnknown ? "can be" : "is") + " ahead of its results: " + task.output()
+                        + " lacks the last result before the previous move of "
+                        + task.input().topic()
+                        + " to another topic ID" + skipRemedy
+                        + (isUnknown ? ". Pass --results-match instead if retention has deleted that result" : ""));
+        return true;
+    }
+
+    /** Handles a mirror whose results end before {@code stateOffset}. Returns the former input offset of the planned state. */
+    private long planMirrorRewind(TaskResults task, long stateOffset, long handoverEnd) {
+        String topic = task.input().topic();
+        long resultsEnd = task.getEndOffset();
+        requireAcceptance(
+                resultsEnd >= handoverEnd || policy.isMatchConfirmed(),
+                describeHandoverGap(task, handoverEnd)
+                        + describeSkipRemedy(stateOffset)
+                        + (resultsEnd == 0 ? "" : describeMatchRemedy(handoverEnd)));
+        if (stateOffset <= handoverEnd) {
+            return stateOffset;
+        }
+        Rewind found = findRewind(task, Math.max(handoverEnd, resultsEnd));
+        // The payments that a cut-over has replayed have no results by which the mirror could locate them.
+        if (found != null && FormerPositions.getOffset(found.getProgress(), topic) < handoverEnd) {
+            found = null;
+        }
+        // Below handoverEnd, --results-match is a statement about the offsets up to handoverEnd only.
+        boolean canConfirmState = resultsEnd >= handoverEnd;
+        if (canConfirmState && policy.isMatchConfirmed() && (found == null || !found.canRepeatImports())) {
+            return stateOffset;
+        }
+        return planRewind(
+                task,
+                found,
+                resultsEnd,
+                describeSkipRemedy(stateOffset) + (canConfirmState ? describeMatchRemedy(stateOffset) : ""));
+    }
+
+    private static String describeHandoverGap(TaskResults task, long handoverEnd) {
+        return "its results end at offset " + task.getEndOffset() + " of "
+                + task.input().topic() + ", and it cannot write those before its takeover or last replay at offset "
+                + handoverEnd;
+    }
+
+    private static String describeSkipRemedy(long stateOffset) {
+        return ". Mirror the missing results, or give the record that had offset " + stateOffset
+                + " and pass --skip-results to continue without them";
+    }
+
+    private static String describeMatchRemedy(long endOffset) {
+        return ". Pass --results-match if the former topic had only transaction markers and aborted records up to offset "
+                + endOffset;
+    }
+
     private @Nullable Rewind findRewind(TaskResults task, long resultsEnd) {
         return hasAttributes() ? Rewind.findRewind(log, task.input(), resultsEnd, progress) : null;
     }
 
     /** Returns the input offset of the earlier state. */
-    private long planRewind(TaskResults task, @Nullable Rewind found, long resultsEnd, String alternative) {
+    private long planRewind(TaskResults task, @Nullable Rewind found, long resultsEnd, String remedy) {
         if (found == null) {
             throw createRefusal("its state is ahead of its results, which end at offset " + resultsEnd + " of "
                     + task.input().topic()
@@ -376,8 +470,13 @@ final class PositionPlan {
                             ? ", and the changelog cannot rebuild an earlier state, or the later imports cannot be read again."
                                     + " On a mirror, move the import topic first"
                             : ", and a rewind needs feature level 2")
-                    + ". Pass --skip-results to continue without the missing results" + alternative);
+                    + remedy);
         }
+        requireAcceptance(
+                found.canRepeatImports(),
+                "its state is ahead of its results, which end at offset " + resultsEnd + " of "
+                        + task.input().topic()
+                        + ", and a rewind would remove an import that was not found in the import topic" + remedy);
         rewind = found;
         SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
         positions.putAll(found.rewindOtherInputs(progress));

@@ -142,7 +142,7 @@ final class RecreatedInput {
         String topic = task.input().topic();
         if (restart != null) {
             return "its results start again at offset " + restart.inputOffset() + " of " + topic
-                    + ", as after a recreation";
+                    + ", as after a recreation or in an output that another application shares";
         }
         // Nearly every mirror has expired results, and --results-match would disable its other comparisons.
         boolean isAlignedAsMirror =

@@ -11,6 +11,7 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,8 +27,13 @@ import org.jspecify.annotations.Nullable;
  * Takes a task back to the state of an earlier commit, so that it processes the later input again.
  *
  * @param distances by topic, how many offsets the task has read since {@code target}
+ * @param moves the moves to another topic ID of those other inputs that the task had read since {@code target}
  */
-record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target, Map<String, Long> distances) {
+record Rewind(
+        DamagedLog log, TopicPartition input, CommittedRecord target, Map<String, Long> distances, List<Move> moves) {
+    /** A move of {@code topic} from its position in {@code parent} to {@code offset}. */
+    record Move(String topic, CommitHeader parent, long offset) {}
+
     /**
      * Returns the rewind from {@code current} to the last commit at or before {@code maxOffset}. Returns null unless the
      * log can rebuild that commit, and the other inputs retain what the task has read since.
@@ -98,7 +104,7 @@ record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target, Map<
                     if (header.rebuildStart().sequence()
                                     >= Objects.requireNonNull(first.get()).sequence()
                             && isTarget.test(header.progress())) {
-                        found.set(new Rewind(log, input, commit, new TreeMap<>()));
+                        found.set(new Rewind(log, input, commit, new TreeMap<>(), new ArrayList<>()));
                     }
                 });
         Rewind rewind = found.get();
@@ -112,6 +118,19 @@ record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target, Map<
                         && !FormerPositions.isFormer(entry.getValue())
                         && InputProbe.hasLostRecords(
                                 log, new TopicPartition(entry.getKey(), input.partition()), entry.getValue()));
+    }
+
+    /**
+     * Returns whether the records that the task would read again are the imports that the rewind removes. The operator's
+     * statement for a move only says that the later records are unread.
+     */
+    boolean canRepeatImports() {
+        return moves.stream().allMatch(move -> {
+            InputProgress progress = move.parent().progress();
+            TaskImports imports = TaskImports.findImports(log, input.partition(), progress);
+            boolean keepsOffsets = move.offset() == FormerPositions.getOffset(progress, move.topic());
+            return imports != null && imports.matchesMirrorOffset(move.offset(), move.parent(), keepsOffsets);
+        });
     }
 
     /** Adds what the task has read between two consecutive commits. Returns false if that is unknown. */
@@ -137,6 +156,9 @@ record Rewind(DamagedLog log, TopicPartition input, CommittedRecord target, Map<
                 continue;
             }
             if (isMove) {
+                if (distances.getOrDefault(topic, 0L) > 0) {
+                    moves.add(new Move(topic, before, entry.getValue().offset()));
+                }
                 continue;
             }
             if (changesTopic || distance < 0) {

@@ -61,6 +61,10 @@ final class SummaryReader {
         return range.start();
     }
 
+    long getEndOffset() {
+        return range.end();
+    }
+
     /** Returns the first {@code maxCount} records from {@code startOffset} to before {@code endOffset}. */
     List<RecordSummary> readRecords(long startOffset, long endOffset, int maxCount) {
         List<RecordSummary> summaries = new ArrayList<>();

@@ -152,6 +152,7 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
                         ChangelogSource.UnreadableRecords.SKIP,
                         commit -> Optional.ofNullable(format.openingReader()
                                         .apply((store, key) -> KeyValueReplay.findWrittenValue(commit, store, key)))
+                                .filter(found -> commit.record().getHeader().sequence() <= last.sequence())
                                 .ifPresent(opening::set));
         return opening.get();
     }

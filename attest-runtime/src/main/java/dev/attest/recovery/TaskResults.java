@@ -9,6 +9,7 @@ import dev.attest.execution.ReplayDigest;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.InputProgress;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -169,10 +170,10 @@ record TaskResults(
         return sum;
     }
 
-    /** Returns whether the input retains a record without a result that {@code progress} covers. Its offsets must be current. */
+    /** Returns whether the input is known to retain a record without a result that {@code progress} covers. Its offsets must be current. */
     boolean lacksResults(DamagedLog log, InputProgress progress) {
         var position = progress.positions().get(input.topic());
-        if (position == null) {
+        if (position == null || hasForeignLastResult(log, progress)) {
             return false;
         }
         long endOffset = FormerPositions.getOriginalOffset(position);
@@ -186,9 +187,51 @@ record TaskResults(
                 unread == null ? endOffset : Math.min(endOffset, unread.offset()));
     }
 
-    /** Returns false if the input has another record at the offset that the last result names. */
+    /** Returns false if the input retains the offset that the last result names, but has another record or none there. */
     boolean hasOffsetOfLastResult() {
-        return inputs.readRecords(getEndOffset() - 1, getEndOffset(), 1).stream()
-                .allMatch(record -> results.getRecord(0).isResultOf(record, false));
+        long offset = getEndOffset() - 1;
+        List<RecordSummary> records = inputs.readRecords(offset, offset + 1, 1);
+        return records.isEmpty()
+                ? offset < inputs.getStartOffset()
+                        || offset >= inputs.getEndOffset()
+                        || former.isLastResult(results.getRecord(0))
+                : results.getRecord(0).isResultOf(records.get(0), false);
+    }
+
+    /**
+     * Returns whether the last result belongs to another application or to another history of the input than {@code
+     * progress}, whose offsets must be current. {@link #getEndOffset} is then not comparable with the position.
+     */
+    boolean hasForeignLastResult(DamagedLog log, InputProgress progress) {
+        RecordSummary last = results.findRecord(0);
+        if (last == null || former.isLastResult(last)) {
+            return false;
+        }
+        if (last.inputOffset() < inputs.getStartOffset()) {
+            return hasResultAbove(last.inputOffset());
+        }
+        if (last.inputOffset() < inputs.getEndOffset() && hasOffsetOfLastResult()) {
+            return false;
+        }
+        var position = progress.positions().get(input.topic());
+        if (position == null || FormerPositions.isFormer(position)) {
+            return true;
+        }
+        // The result can be that of a record which the task has read and the input has lost.
+        var unread = InputProbe.findFirstUnread(log, input, position);
+        return unread != null && (unread.offset() >= position.offset() || last.inputOffset() < unread.offset());
+    }
+
+    private boolean hasResultAbove(long inputOffset) {
+        for (Iterator<RecordSummary> iterator = results.iterateRecords(0); iterator.hasNext(); ) {
+            RecordSummary result = iterator.next();
+            if (former.isLastResult(result)) {
+                return false;
+            }
+            if (result.inputOffset() > inputOffset) {
+                return true;
+            }
+        }
+        return false;
     }
 }

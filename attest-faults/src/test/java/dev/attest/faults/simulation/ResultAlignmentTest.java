@@ -41,12 +41,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changelog, the output and the input end at different positions. The payments model checks every result. */
 class ResultAlignmentTest extends RecoveryTestBase {
     private static final String OUTPUT = "totals";
+    private static final ResultPolicy MATCH = new ResultPolicy(false, false, true);
 
     /** Every committed payment of each incarnation of the input, by its index. */
     private final SortedMap<Integer, ConsumerRecord<byte[], byte[]>> payments = new TreeMap<>();
@@ -482,6 +484,171 @@ class ResultAlignmentTest extends RecoveryTestBase {
         }
 
         runAndCheckResults();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mirrorWhoseOutputEndsBeforeTheTakeoverNeedsAcceptance(boolean hasLaterPayments) {
+        commitTakeover();
+        if (hasLaterPayments) {
+            assertThat(countResultsOfOneMoreInput()).isOne();
+        }
+        machine.setEnabled(true);
+        stopWorker();
+        mirrorAndReseed(machine.getDisk(), 100, 80, 100);
+
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(OUTPUT).size())))
+                .hasMessageContaining("before its takeover");
+        skipMissingResults();
+    }
+
+    @Test
+    void mirrorWithoutAResultAfterTheTakeoverNeedsConfirmation() {
+        commitTakeover();
+        machine.setEnabled(true);
+        stopWorker();
+        mirrorAndReseed(machine.getDisk(), 100, 0, 100);
+
+        assertThatThrownBy(() -> runAction(moveInput(0))).hasMessageContaining("no result that locates them");
+    }
+
+    @Test
+    void outputThatLostResultsBeforeTheTakeoverNeedsAcceptance() {
+        commitTakeover();
+        loseTail(OUTPUT, 80);
+        publishHalt();
+        runAction(RecoveryTestBase::reseedTask);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("before its takeover");
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, SKIP));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondMirrorThatEndsBeforeTheFirstFailoverNeedsAcceptance(boolean hasExpiredRecords) {
+        if (hasExpiredRecords) {
+            int index = readTopic(OUTPUT).size() * 3 / 4;
+            for (String topic : List.of(input, OUTPUT)) {
+                environment
+                        .getPartition(topic, 0)
+                        .deleteBefore(readTopic(topic).get(index).offset());
+            }
+        }
+        completeFailover();
+        mirrorAndReseed(machine.getDisk(), 100, 95, 100);
+
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(OUTPUT).size())))
+                .hasMessageContaining("lacks the last result before the previous move");
+        skipMissingResults();
+    }
+
+    @Test
+    void secondMirrorWhoseFormerResultsHaveExpiredNeedsNoOption() {
+        completeFailover();
+        int formerCount = readTopic(OUTPUT).size();
+        int resultCount = runUnderLoad().size();
+        stopWorker();
+        environment
+                .getPartition(OUTPUT, 0)
+                .deleteBefore(
+                        readTopic(OUTPUT).get((formerCount + resultCount) / 2).offset());
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(moveInput(resultCount));
+        runAction(RecoveryTestBase::resumeTask);
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void rewindKeepsAnImportThatTheMirrorLacks() {
+        int resultCount = 0;
+        for (int importId = 1; importId <= 2; importId++) {
+            resultCount = readTopic(OUTPUT).size();
+            assertThat(countResultsOfOneMoreInput()).isOne();
+            appendImport(ImportMarker.createOpening(importId, 0).encodeKey(), new ImportBatch());
+            appendImport(null, new ImportBatch());
+            appendImport(ImportMarker.createClosing(importId).encodeKey(), new ImportBatch());
+            runFor(5_000);
+            assertThat(countResultsOfOneMoreInput()).isOne();
+        }
+        stopWorker();
+        environment
+                .getPartition(OUTPUT, 0)
+                .loseTail(readTopic(OUTPUT).get(resultCount).offset());
+        mirrorTopic(getImportTopic(), 50);
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(getImportTopic(), 3L), false, MATCH));
+
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(OUTPUT).size())))
+                .hasMessageContaining("would remove an import");
+        skipMissingResults();
+    }
+
+    /** What the task's input has at the offset that another application's result names. */
+    enum ForeignOffset {
+        NO_RECORD,
+        OTHER_RECORD,
+        DELETED,
+        BEYOND_END
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void resultOfAnotherApplicationCausesNoRewind(ForeignOffset kind) {
+        loseCommits(50);
+        List<Long> offsets =
+                readTopic(input).stream().map(ConsumerRecord::offset).toList();
+        long offset = switch (kind) {
+            case NO_RECORD ->
+                LongStream.iterate(0, next -> next + 1)
+                        .filter(next -> !offsets.contains(next))
+                        .findFirst()
+                        .orElseThrow();
+            case OTHER_RECORD, DELETED -> offsets.get(0);
+            case BEYOND_END -> 1_000_000;
+        };
+        if (kind == ForeignOffset.DELETED) {
+            environment.getPartition(input, 0).deleteBefore(offset + 1);
+        }
+        String result = "{\"status\":\"accepted\",\"payment_id\":\"other\",\"currency\":\"EUR\",\"total_minor\":1,"
+                + "\"payment_count\":1,\"partition\":0,\"offset\":" + offset + "}";
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(OUTPUT, 0, new byte[1], result.getBytes(StandardCharsets.UTF_8)));
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("another application");
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, MATCH));
+        assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    private void commitTakeover() {
+        commitHandover(new HandoverState(
+                0, readDiskCommit().progress().positions().get(input).offset(), true));
+    }
+
+    private void completeFailover() {
+        mirrorAndReseed(machine.getDisk(), 100, 100, 100);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(moveInput(readTopic(OUTPUT).size()));
+        runAction(RecoveryTestBase::resumeTask);
+        machine.setEnabled(true);
+        runFor(20_000);
+        stopWorker();
+    }
+
+    /** Continues on a mirror whose whole input is in the state. {@code --skip-results} must process no record again. */
+    private void skipMissingResults() {
+        LongConsumer move = offset ->
+                runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, offset), false, SKIP));
+        assertThatThrownBy(() -> move.accept(readTopic(OUTPUT).size())).hasMessageContaining("count as a duplicate");
+        move.accept(readTopic(input).size());
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        assertThat(countResultsOfOneMoreInput()).isOne();
     }
 
     @Test
