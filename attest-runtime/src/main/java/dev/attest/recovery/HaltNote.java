@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one action tells the later ones. A note is part of the halt's reason, so it ends with that halt, at every feature level. */
-enum HaltNote {
+public enum HaltNote {
     /** A reseed has begun, so readable results are compared with the state. */
     UNVERIFIED("state replaced"),
     /** A reseed is complete, so the commits name offsets of this changelog. */
@@ -32,7 +32,13 @@ enum HaltNote {
     /** A disk's state and the log's have no {@link StateOrder}, so the operator must select one. */
     UNORDERED("newest state unknown"),
     /** A reseed has left the earlier commits for a {@link Rewind}. The resume deletes them. */
-    UNTRUNCATED("mirrored commits kept");
+    UNTRUNCATED("mirrored commits kept"),
+    /** A cut-over has fenced the task, so another application can have written later results. */
+    REPLACED("replaced"),
+    /** An application that has replaced the task has another output. */
+    OTHER_OUTPUT("continued in another output"),
+    /** An application that has replaced the task was reset with imports that the task lacks. */
+    IMPORTS_RESET("later imports deleted");
 
     /** Parts of the reasons with which workers report lost commits. */
     private static final List<String> LOSS_PHRASES =
@@ -95,9 +101,21 @@ enum HaltNote {
 
     boolean isSet(DamagedLog log, int partition) {
         ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
-        return halt != null
-                && (halt.reason().contains(text)
-                        || (this == DIVERGED && LOSS_PHRASES.stream().anyMatch(halt.reason()::contains)));
+        return halt != null && isSet(halt);
+    }
+
+    public boolean isSet(ControlRecord.Halt halt) {
+        return halt.reason().contains(text)
+                || (this == DIVERGED && LOSS_PHRASES.stream().anyMatch(halt.reason()::contains));
+    }
+
+    /** Returns {@code halt} with each of {@code notes} that it lacks. */
+    public static ControlRecord.Halt addNotes(ControlRecord.Halt halt, Set<HaltNote> notes) {
+        String suffix = notes.stream()
+                .filter(note -> !note.isSet(halt))
+                .map(note -> note.text)
+                .collect(Collectors.joining());
+        return new ControlRecord.Halt(halt.partition(), halt.reason() + suffix);
     }
 
     static String formatNotes(Set<HaltNote> notes) {

@@ -219,6 +219,7 @@ public final class Repin {
                         HaltNote.UNTRUNCATED,
                         HaltNote.IMPORT_ON_DISK,
                         HaltNote.UNORDERED);
+        notes.addAll(EnumSet.of(HaltNote.REPLACED, HaltNote.OTHER_OUTPUT, HaltNote.IMPORTS_RESET));
         notes.removeIf(note -> !note.isSet(log, partition));
         ControlRecord halt = new ControlRecord.Halt(
                 partition,

@@ -9,9 +9,12 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.recovery.HaltNote;
 import dev.attest.runtime.BlockingScheduling;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,20 +30,31 @@ import org.apache.kafka.clients.admin.Admin;
 public final class ApplicationFence {
     private ApplicationFence() {}
 
-    /** Fences {@code applicationId} for its replacement by the application of {@code config}. */
-    static void fencePredecessor(AttestConfig config, Admin admin, String applicationId, int taskCount) {
+    /** Fences {@code applicationId} for its replacement by the application of {@code config}. The halts' notes make a later resume compare the state with the results. */
+    static void fencePredecessor(
+            AttestConfig config, Admin admin, String applicationId, int taskCount, boolean sharesOutput) {
+        Set<HaltNote> notes = EnumSet.of(HaltNote.DIVERGED, HaltNote.REPLACED);
+        if (!sharesOutput) {
+            notes.add(HaltNote.OTHER_OUTPUT);
+        }
         fenceApplication(
                 config,
                 admin,
                 applicationId,
                 taskCount,
                 "the application has been replaced by a cut-over to " + config.getApplicationId()
-                        + ". Resume it only if that application has not taken over");
+                        + ". Resume it only if that application has not taken over",
+                notes);
     }
 
     /** Halts each task of {@code applicationId}, and then fences its sessions. A session that claims a task later reads the halt. */
     public static void fenceApplication(
             AttestConfig config, Admin admin, String applicationId, int taskCount, String reason) {
+        fenceApplication(config, admin, applicationId, taskCount, reason, Set.of());
+    }
+
+    private static void fenceApplication(
+            AttestConfig config, Admin admin, String applicationId, int taskCount, String reason, Set<HaltNote> notes) {
         Topics topics = Topics.createInternal(applicationId);
         try (Log log = KafkaLog.connectForWriting(config, topics)) {
             Set<UUID> sessionIds = new HashSet<>();
@@ -48,7 +62,7 @@ public final class ApplicationFence {
                     .join()
                     .topics()
                     .isEmpty()) {
-                haltTasks(log, topics, taskCount, reason);
+                haltTasks(log, topics, taskCount, reason, notes);
                 ControlView control = new ControlSnapshot(log, topics).getView();
                 for (int partition = 0; partition < taskCount; partition++) {
                     control.getTask(partition)
@@ -69,17 +83,23 @@ public final class ApplicationFence {
         }
     }
 
-    private static void haltTasks(Log log, Topics topics, int taskCount, String reason) {
+    /** A task that is already halted keeps its reason, and gets only the {@code notes}. */
+    private static void haltTasks(Log log, Topics topics, int taskCount, String reason, Set<HaltNote> notes) {
         ControlView control = new ControlSnapshot(log, topics).getView();
         ControlWriter writer = new ControlWriter(log, topics.getControl());
         waitForAll(
                 "an append to " + topics.getControl(),
                 IntStream.range(0, taskCount)
-                        .filter(partition -> control.getTask(partition).halt() == null)
-                        .mapToObj(partition -> writer.append(new ControlRecord.Halt(partition, reason))));
+                        .mapToObj(partition -> HaltNote.addNotes(
+                                Objects.requireNonNullElse(
+                                        control.getTask(partition).halt(), new ControlRecord.Halt(partition, reason)),
+                                notes))
+                        .filter(halt ->
+                                !halt.equals(control.getTask(halt.partition()).halt()))
+                        .map(writer::append));
     }
 
-    private static void waitForAll(String description, Stream<CompletableFuture<?>> requests) {
+    static void waitForAll(String description, Stream<CompletableFuture<?>> requests) {
         BlockingScheduling scheduling = new BlockingScheduling();
         requests.toList().forEach(request -> scheduling.waitForResult(description, request));
     }

@@ -150,9 +150,12 @@ final class Predecessors {
     }
 
     void fenceApplications(PrintWriter output) {
+        String outputTopic = tasks.readMetadata().findOutputTopic().orElseThrow();
         for (String id : writerIds) {
+            boolean sharesOutput =
+                    findMetadata(id).map(other -> other.usesTopic(outputTopic)).orElse(true);
             ApplicationFence.fencePredecessor(
-                    config, input.admin(), id, input.listPartitions().size());
+                    config, input.admin(), id, input.listPartitions().size(), sharesOutput);
             output.println("Halted and fenced application " + id + ".");
         }
     }
@@ -262,6 +265,11 @@ final class Predecessors {
     }
 
     private Set<String> listSuccessors(String id) {
+        return listSuccessors(reader, id);
+    }
+
+    /** Returns the applications that have replaced {@code id}, transitively, oldest first. */
+    static Set<String> listSuccessors(RangeReader reader, String id) {
         Set<String> successors = new LinkedHashSet<>();
         Optional<String> next = ImportHistory.readHistory(reader, id).findSuccessor();
         while (next.isPresent() && successors.add(next.get())) {

@@ -4,6 +4,7 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.importer.ApplicationFence;
 import dev.attest.cli.importer.FenceAssignor;
+import dev.attest.cli.importer.ResetNotes;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
@@ -73,6 +74,7 @@ public final class ResetCommand implements Runnable {
             requireEmptyGroup(admin, applicationId);
             checkSilentWorkers(admin, config);
             if (mode.isExecution) {
+                ResetNotes.annotatePredecessors(connection, admin, applicationId);
                 clearStateFlag(config);
                 deleteGroup(admin, applicationId);
                 // The control topic goes last: while it exists, a worker refuses to start on recreated topics.

@@ -1,6 +1,7 @@
 package dev.attest.faults.library;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
@@ -66,6 +67,81 @@ class RestoreSuccessionIT {
             first.sendPayment(0, "m", "b", 10);
             assertThat(third.readResults(1).get(0)).contains("\"total_minor\":5110,");
         }
+    }
+
+    @Test
+    void resumeReplaysTheResultsOfAResetSuccessor() throws IOException {
+        try (var source = createApplication("resumed", "resumed");
+                var target = createApplication("removed", "resumed")) {
+            ExportedState backup = exportFirstPayment(source);
+            importBackup(target, backup, "--output=resumed-output");
+            target.cutOver(backup).requireExitCode(0);
+            source.sendPayment(0, "m", "b", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            resetApplication(target);
+
+            source.runRecover("resume");
+            source.startWorker();
+            source.sendPayment(0, "m", "c", 1);
+
+            assertThat(source.readResults(3).get(2)).contains("\"total_minor\":111,");
+        }
+    }
+
+    @Test
+    void resumeIsRefusedIfALaterSuccessorHadAnotherOutput() throws IOException {
+        try (var source = createApplication("origin", "origin");
+                var earlier = createApplication("earlier", "origin");
+                var later = createApplication("later", "origin")) {
+            ExportedState backup = exportFirstPayment(source);
+            importBackup(earlier, backup, "--output=origin-output");
+            earlier.cutOver(backup).requireExitCode(0);
+            importBackup(later, backup, "--output=later-output");
+            earlier.waitForPublishedOffset(1);
+            later.cutOver(backup, "--start-from-group=earlier").requireExitCode(0);
+            source.sendPayment(0, "m", "b", 10);
+            assertThat(later.readResults(1)).hasSize(1);
+            later.runCommand("cutover", "--release-group", "--start-from-group=earlier")
+                    .requireExitCode(0);
+            resetApplication(later);
+            resetApplication(earlier);
+
+            assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
+                    .contains("another output", "--repeat-results");
+            source.runRecover("resume", "--repeat-results");
+            source.startWorker();
+            assertThat(source.readResults(2).get(1)).contains("\"total_minor\":110,");
+        }
+    }
+
+    @Test
+    void resumeIsRefusedIfAResetSuccessorHadImports() throws IOException {
+        try (var source = createApplication("incomplete", "incomplete");
+                var target = createApplication("importing", "incomplete")) {
+            ExportedState backup = exportFirstPayment(source);
+            importBackup(target, backup, "--output=incomplete-output");
+            target.cutOver(backup).requireExitCode(0);
+            source.sendPayment(0, "m", "b", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            target.importTotals("m,EUR,5000,5").requireExitCode(0);
+            resetApplication(target);
+
+            assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
+                    .contains("import the rows again");
+            source.runRecover("resume", "--repeat-results");
+            source.startWorker();
+            source.waitForPublishedOffset(2);
+            source.importTotals("m,EUR,5000,5").requireExitCode(0);
+            source.sendPayment(0, "m", "c", 1);
+            assertThat(source.readResults(3).get(2)).contains("\"total_minor\":5111,");
+        }
+    }
+
+    private static void resetApplication(MigratingApplication application) {
+        application.stopWorker();
+        await().atMost(MigratingApplication.TIMEOUT)
+                .untilAsserted(() ->
+                        application.getJob().runCommand("reset", "--execute").requireExitCode(0));
     }
 
     private static MigratingApplication createApplication(String id, String inputOwner) {

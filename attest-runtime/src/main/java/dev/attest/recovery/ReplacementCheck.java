@@ -1,0 +1,42 @@
+package dev.attest.recovery;
+
+import dev.attest.store.CommitHeader;
+
+/**
+ * Refuses to resume a task that a cut-over has replaced, unless a {@link PositionPlan} can replay all that the other
+ * application has processed.
+ */
+final class ReplacementCheck {
+    private ReplacementCheck() {}
+
+    static void requireExactResume(DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
+        if (policy.mayRepeat() || !HaltNote.REPLACED.isSet(log, partition)) {
+            return;
+        }
+        String prefix = "task " + partition + " stays halted: an application that has replaced it ";
+        String remedy = ". Pass --results-match if it has written no later result, or --repeat-results";
+        if (HaltNote.IMPORTS_RESET.isSet(log, partition)) {
+            throw new IllegalStateException(prefix + "had imports that this one lacks, and 'attest reset' has deleted"
+                    + " them. Pass --repeat-results, and import the rows again");
+        }
+        if (HaltNote.OTHER_OUTPUT.isSet(log, partition) && !policy.isMatchConfirmed()) {
+            throw new IllegalStateException(prefix + "had another output" + remedy);
+        }
+        if (HaltNote.MOVED.isSet(log, partition)) {
+            if (!policy.isMatchConfirmed()) {
+                throw new IllegalStateException(
+                        prefix + "can have written results since the move of the input" + remedy);
+            }
+            return;
+        }
+        var progress = FormerPositions.getProgress(log, partition, last);
+        TaskResults results = policy.maySkip() ? null : TaskResults.findResults(log, partition, progress);
+        if (results != null && results.lacksResults(log, progress)) {
+            throw new IllegalStateException(
+                    prefix + "can have restarted at an earlier backup, because the last result"
+                            + " precedes the state at " + DamagedLog.formatPositions(progress)
+                            + ". Pass --skip-results if the"
+                            + " results have reached exactly that position, or --repeat-results to continue after the last one");
+        }
+    }
+}
