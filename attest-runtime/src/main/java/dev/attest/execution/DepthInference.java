@@ -133,6 +133,7 @@ final class DepthInference {
         int depth = lookups.inferDepth(handler, this::findInputDepth);
         // The highest depth is never early, and a call that such a handler must precede looks up one of its stores.
         boolean canWait = lookups.hasOnlyFinalOutputs(handler)
+                && !clocks.getHandlerClock(storeName).hasRunAtDepth0()
                 && (windowStoreNames.contains(storeName)
                         || handler.getStoreNames().size() > 1);
         return depth == UNKNOWN_DEPTH && canWait ? clocks.getMaxDepth() : Math.min(depth, clocks.getMaxDepth());

@@ -158,6 +158,7 @@ final class StreamClocks {
         private int inferredDepth = LookupGraph.UNKNOWN_DEPTH;
 
         private boolean followsSources;
+        private boolean hasRunAtDepth0;
 
         int getHandlerDepth() {
             if (isUnwritten()) {
@@ -174,6 +175,11 @@ final class StreamClocks {
         /** Gives the store depth 0 while it {@link #isUnwritten}. */
         void followSources() {
             followsSources = true;
+        }
+
+        /** Returns whether this execution has called the handler at depth 0. */
+        boolean hasRunAtDepth0() {
+            return hasRunAtDepth0;
         }
 
         boolean hasWriters() {
@@ -197,6 +203,7 @@ final class StreamClocks {
         void beginCall() {
             depth = getHandlerDepth();
             cause = writers;
+            hasRunAtDepth0 |= depth == 0;
         }
 
         void beginWrite() {
