@@ -39,8 +39,8 @@ final class QueryTimes {
         }
     }
 
-    boolean hasDepths() {
-        return maxDepth > 0;
+    boolean hasDepth(String storeName) {
+        return stores.containsKey(storeName);
     }
 
     /** If a new version has changed {@code value}, each store has the highest depth until its next write. */

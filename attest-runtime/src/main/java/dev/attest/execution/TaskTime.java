@@ -216,7 +216,7 @@ public final class TaskTime {
             if (isOwn()) {
                 return ownTimeMs;
             }
-            return transaction == null && queryTimes.hasDepths()
+            return transaction == null && queryTimes.hasDepth(storeName)
                     ? Math.max(getStreamTimeMs(), queryTimes.getTimeMs(storeName))
                     : getVisibleTimeMs();
         }
