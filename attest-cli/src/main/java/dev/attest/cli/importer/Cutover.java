@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts the tasks of an application at a snapshot's positions, and takes the input over. Every step can be repeated. */
 final class Cutover {
     static final String ACCEPT_DIFFERENT_RESULTS = "--accept-different-results";
+    static final String ACCEPT_SHORTER_WINDOW = "--accept-shorter-window";
     static final String SKIP_RESULTS = "--skip-results";
 
     private static final long POLL_INTERVAL_MS = 500;
@@ -67,6 +69,7 @@ final class Cutover {
             boolean isOldSystemStopped,
             boolean acceptsMissingImports,
             boolean acceptsDifferentResults,
+            boolean acceptsShorterWindow,
             boolean maySkipResults) {}
 
     Cutover(
@@ -107,6 +110,8 @@ final class Cutover {
             requireEarlierResults(predecessors);
             if (groupId != null && !predecessors.listOutputTopics().isEmpty()) {
                 offsets = replayResults(predecessors.listOutputTopics(), offsets, replay);
+            } else if (groupId == null) {
+                offsets = replayWithoutGroup(predecessors, replay);
             }
             // A concurrent run can have extended the replay.
             session.waitForAllTasks();
@@ -116,6 +121,9 @@ final class Cutover {
         }
         sendHandover(offsets, /* isFinal= */ true);
         session.waitForAllTasks();
+        if (groupId == null && !options.acceptsDifferentResults() && restore.hasBackup() && mayReplayDiffer()) {
+            compareOtherOutput(replay);
+        }
     }
 
     /**
@@ -196,9 +204,18 @@ final class Cutover {
             throw new ConfigurationException(
                     "The application has no imported rows; run 'attest import' on the snapshot first");
         }
+        ExportedInput exported = new ExportedInput(restore, tasks, input, reader);
+        if (exported.isOtherTopic()) {
+            exported.registerCopy(startOffsets);
+            if (progress.stream().map(this::getState).noneMatch(HandoverState::isFinal)) {
+                exported.checkCutover(startOffsets, options);
+            }
+        }
         // A replay refuses imports, and the results need not show one, so this check precedes the replay.
         if (progress.stream().map(this::getState).noneMatch(HandoverState::isFinal)) {
-            requireRepeatedImports(findPredecessors());
+            Predecessors predecessors = findPredecessors();
+            requireWindow(predecessors);
+            requireRepeatedImports(predecessors);
         }
         sendHandover(startOffsets, /* isFinal= */ false);
         session.waitForAllTasks();
@@ -333,37 +350,201 @@ final class Cutover {
             scan.scanTopic(topic);
         }
         long[] offsets = scan.getEndOffsets();
-        waitForReplay(offsets, replay);
-        List<InputProgress> progress = tasks.readProgress();
-        for (SnapshotPosition position : listPendingPositions()) {
-            int task = position.partition();
-            // A repeated import precedes the replay, so it changes the totals of earlier results.
-            String difference = scan.getDigest(task)
-                    .describeDifference(
-                            ReplayDigest.fromProgress(
-                                    progress.get(task), input.description().name()),
-                            /* comparesValues= */ !properties.containsKey(RestoreState.IMPORTED_ROWS));
-            if (difference != null && !options.acceptsDifferentResults()) {
-                throw new IllegalStateException("In task " + task + ", " + difference
-                        + ". Restore a later backup, or into a new application with the window, the partitioner and the imports"
-                        + " that the old one had. To continue after its last results with the replayed state, pass "
-                        + ACCEPT_DIFFERENT_RESULTS);
+        compareReplay(scan, listPendingPositions(), offsets, replay);
+        return offsets;
+    }
+
+    /**
+     * Returns the offsets from which the tasks write results. A task whose results since the snapshot are all in its output
+     * continues after them, once its replay equals them. Any other task writes them again.
+     */
+    private long[] replayWithoutGroup(Predecessors predecessors, ReplayCheck replay)
+            throws IOException, InterruptedException, ExecutionException {
+        String oldOutput = findOldOutput(predecessors).orElse(null);
+        if (oldOutput == null) {
+            return startOffsets;
+        }
+        ResultScan scan = new ResultScan(reader, input, listPendingPositions(), startOffsets);
+        boolean isSameOutput = oldOutput.equals(readOutputTopic());
+        boolean needsAllResults = !options.acceptsDifferentResults() && restore.hasBackup() && mayReplayDiffer();
+        if (isSameOutput || needsAllResults) {
+            output.println("Comparing the replay with the results in " + oldOutput);
+            scan.scanTopic(oldOutput);
+        }
+        List<SnapshotPosition> comparable = listComparablePositions(scan, listPendingPositions());
+        long[] offsets = selectEndOffsets(scan, comparable);
+        if (needsAllResults) {
+            requireNoPayments(offsets, scan.getEndOffsets(), oldOutput);
+            for (String id : listPredecessorIds(predecessors)) {
+                requireNoPayments(offsets, input.toArray(input.fetchCommitted(id), startOffsets), oldOutput);
             }
         }
+        if (!isSameOutput || comparable.isEmpty()) {
+            return startOffsets;
+        }
+        compareReplay(scan, comparable, offsets, replay);
         return offsets;
+    }
+
+    /** Refuses a payment from {@code comparedOffsets} to below {@code processedOffsets}, whose old result cannot be compared. */
+    private void requireNoPayments(long[] comparedOffsets, long[] processedOffsets, String oldOutput) {
+        long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
+        for (SnapshotPosition position : listPendingPositions()) {
+            int task = position.partition();
+            TopicPartition partition = new TopicPartition(input.description().name(), task);
+            if (reader.findLastRecord(partition, comparedOffsets[task], Math.min(processedOffsets[task], logEnds[task]))
+                    .isPresent()) {
+                throw new ConfigurationException("Topic " + oldOutput + " lacks results of task " + task
+                        + " since the backup, so the replay cannot be verified, and a repeated import or a longer window can turn"
+                        + " accepted payments into duplicates. If the old application is running, stop it and repeat this command."
+                        + " Otherwise restore a later backup, or pass " + ACCEPT_DIFFERENT_RESULTS);
+            }
+        }
+    }
+
+    /** A new output needs the results since the backup, so they are compared with the old ones after they are written. */
+    private void compareOtherOutput(ReplayCheck replay) throws InterruptedException, ExecutionException {
+        String newOutput = readOutputTopic();
+        String oldOutput = findOldOutput(findPredecessors()).orElse(newOutput);
+        if (oldOutput.equals(newOutput)) {
+            return;
+        }
+        ResultScan expected = new ResultScan(reader, input, positions, startOffsets);
+        expected.scanTopic(oldOutput);
+        // An earlier run with a group has compared the results that it suppressed.
+        List<SnapshotPosition> comparable = listComparablePositions(
+                expected,
+                positions.stream()
+                        .filter(position -> handovers.get(position.partition()).endOffset() == position.nextOffset())
+                        .toList());
+        long[] offsets = selectEndOffsets(expected, comparable);
+        waitForOffsets(offsets, replay);
+        ResultScan actual = new ResultScan(reader, input, positions, startOffsets);
+        actual.scanTopicBelow(newOutput, offsets);
+        for (SnapshotPosition position : comparable) {
+            int task = position.partition();
+            requireEqualResults(
+                    task,
+                    expected.getDigest(task),
+                    actual.getDigest(task),
+                    "This application has written its results to " + newOutput
+                            + "; stop it and discard them. To keep them");
+        }
+    }
+
+    /** Returns those of {@code candidates} that have results since the snapshot, without a gap. */
+    private static List<SnapshotPosition> listComparablePositions(ResultScan scan, List<SnapshotPosition> candidates) {
+        return candidates.stream()
+                .filter(position ->
+                        scan.getDigest(position.partition()).count() > 0 && scan.hasAllResults(position.partition()))
+                .toList();
+    }
+
+    /** Returns the end offsets of {@code scan} for the tasks of {@code selected}, and the start offsets for the others. */
+    private long[] selectEndOffsets(ResultScan scan, List<SnapshotPosition> selected) {
+        long[] offsets = startOffsets.clone();
+        selected.forEach(position -> offsets[position.partition()] = scan.getEndOffsets()[position.partition()]);
+        return offsets;
+    }
+
+    /** Returns the topic to which an application has written the results since the snapshot. */
+    private Optional<String> findOldOutput(Predecessors predecessors) {
+        return predecessors.listOutputTopics().stream()
+                .findFirst()
+                .or(() -> restore.findExportedApplication(
+                                input.description().topicId().toString())
+                        .map(predecessors::findOutputTopic));
+    }
+
+    private String readOutputTopic() {
+        return tasks.readMetadata().findOutputTopic().orElseThrow();
+    }
+
+    /** Returns whether the replay starts with imports or a window that the exported application lacked at the backup. */
+    private boolean mayReplayDiffer() {
+        long windowSeconds = tasks.readMetadata().getWindowSeconds();
+        return restore.listTasks().stream()
+                        .anyMatch(task -> task.windowSeconds() > 0 && task.windowSeconds() != windowSeconds)
+                || !ImportHistory.readHistory(reader, tasks.applicationId())
+                        .listImportedFiles()
+                        .isEmpty();
+    }
+
+    private List<String> listPredecessorIds(Predecessors predecessors) {
+        return predecessors.listImporters(Arrays.stream(startOffsets).boxed().toList()).stream()
+                .map(ImportLineage.Importer::id)
+                .toList();
+    }
+
+    /** The backup states only the window at its export, which can have grown since. */
+    private void requireWindow(Predecessors predecessors) {
+        if (options.acceptsShorterWindow() || !restore.hasBackup()) {
+            return;
+        }
+        long actualSeconds = tasks.readMetadata().getWindowSeconds();
+        Set<String> topicNames =
+                ClusterAdmin.getResult(input.admin().listTopics().names());
+        Set<String> ids = new TreeSet<>(listPredecessorIds(predecessors));
+        restore.findApplicationId().ifPresent(ids::add);
+        for (String id : ids) {
+            long expectedSeconds = ExportedInput.findMetadata(tasks, id, topicNames)
+                    .map(ApplicationMetadata::getWindowSeconds)
+                    .orElse(0L);
+            if (expectedSeconds > actualSeconds) {
+                throw new ConfigurationException(
+                        "The window of " + actualSeconds + " s is shorter than that of application " + id
+                                + ", so duplicates would be accepted. Restore into a new application with --window "
+                                + expectedSeconds
+                                + "s, or pass " + ACCEPT_SHORTER_WINDOW);
+            }
+        }
+    }
+
+    /** Replays up to {@code offsets}, and throws if a task of {@code compared} differs from its results in {@code scan}. */
+    private void compareReplay(ResultScan scan, List<SnapshotPosition> compared, long[] offsets, ReplayCheck replay)
+            throws IOException, InterruptedException {
+        waitForReplay(offsets, replay);
+        List<InputProgress> progress = tasks.readProgress();
+        for (SnapshotPosition position : compared) {
+            int task = position.partition();
+            requireEqualResults(
+                    task,
+                    scan.getDigest(task),
+                    ReplayDigest.fromProgress(
+                            progress.get(task), input.description().name()),
+                    "To continue after the last results with the replayed state");
+        }
+    }
+
+    private void requireEqualResults(int task, ReplayDigest expected, ReplayDigest actual, String overrideDescription) {
+        // A repeated import precedes the replay, so it changes the totals of earlier results.
+        String difference = expected.describeDifference(
+                actual, /* comparesValues= */ !properties.containsKey(RestoreState.IMPORTED_ROWS));
+        if (difference != null && !options.acceptsDifferentResults()) {
+            throw new IllegalStateException("In task " + task + ", " + difference
+                    + ". Restore a later backup, or into a new application with the window, the partitioner and the imports"
+                    + " that the old one had at those payments. Apply a later import or window after the cut-over, which then needs "
+                    + RepeatedImportCheck.OPTION + " or " + ACCEPT_SHORTER_WINDOW + ". " + overrideDescription
+                    + ", pass "
+                    + ACCEPT_DIFFERENT_RESULTS);
+        }
     }
 
     /** Returns once the session's last record follows the replay of all payments below {@code offsets}. */
     private void waitForReplay(long[] offsets, ReplayCheck replay) throws InterruptedException {
         sendHandover(offsets, /* isFinal= */ false);
+        waitForOffsets(offsets, replay);
+        sendHandover(offsets, /* isFinal= */ false);
+        session.waitForAllTasks();
+    }
+
+    private void waitForOffsets(long[] offsets, ReplayCheck replay) throws InterruptedException {
         for (long pollCount = 1; replay.measureLag(fetchReplayedOffsets(), offsets) > 0; pollCount++) {
             if (pollCount % MAX_LAG_POLLS == 0) {
                 output.println(Objects.requireNonNullElse(replay.findStalledTask(), "Replaying the last payments"));
             }
             Thread.sleep(POLL_INTERVAL_MS);
         }
-        sendHandover(offsets, /* isFinal= */ false);
-        session.waitForAllTasks();
     }
 
     private long[] fetchReplayedOffsets() {
@@ -428,11 +609,6 @@ final class Cutover {
             throw new ConfigurationException(
                     "Task " + partition + " does not wait for a cut-over of topic " + topic
                             + "; check --input, or start a new application at feature level 2 with --await-cutover on every worker");
-        }
-        if (!position.topicId().isEmpty()
-                && !position.topicId().equals(input.description().topicId().toString())) {
-            throw new ConfigurationException("The positions refer to topic ID " + position.topicId() + ", but topic "
-                    + topic + " has ID " + input.description().topicId());
         }
         if (!state.equals(HandoverState.HELD) && state.startOffset() != position.nextOffset()) {
             throw new ConfigurationException("Task " + partition + " has already started at offset "

@@ -67,6 +67,11 @@ public final class CutoverCommand implements Callable<Integer> {
     boolean acceptsDifferentResults;
 
     @Option(
+            names = Cutover.ACCEPT_SHORTER_WINDOW,
+            description = "Takes over although the old application has a longer window.")
+    boolean acceptsShorterWindow;
+
+    @Option(
             names = Cutover.SKIP_RESULTS,
             description = "Takes over although payments before the takeover can be left without a result.")
     boolean maySkipResults;
@@ -161,9 +166,15 @@ public final class CutoverCommand implements Callable<Integer> {
                 ChangelogSource changelog = TaskReports.openChangelog(config)) {
             TaskReports tasks = new TaskReports(session, changelog, applicationId);
             var options = new Cutover.Options(
-                    groupId, isOldSystemStopped, acceptsMissingImports, acceptsDifferentResults, maySkipResults);
+                    groupId,
+                    isOldSystemStopped,
+                    acceptsMissingImports,
+                    acceptsDifferentResults,
+                    acceptsShorterWindow,
+                    maySkipResults);
             try (var recorder = new RunRecorder(connection, tasks, topic, List.of(), /* hasBackup= */ false)) {
-                new Cutover(config, tasks, input, positions, reader, options, output).runCutover(fence, replay);
+                List<SnapshotPosition> translated = ExportedInput.translatePositions(positions, tasks, input, reader);
+                new Cutover(config, tasks, input, translated, reader, options, output).runCutover(fence, replay);
                 recorder.markSucceeded(List.of());
             }
         }

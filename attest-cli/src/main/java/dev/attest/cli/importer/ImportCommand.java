@@ -145,7 +145,7 @@ public final class ImportCommand implements Callable<Integer> {
                 throw new ConfigurationException(mismatch);
             }
             try (var recorder = new RunRecorder(connection, tasks, topic, describeFiles(checksums), backup != null)) {
-                sendFiles(tasks, topic, input, backup, mismatch);
+                sendFiles(tasks, topic, input, backup, checksums, mismatch);
                 recorder.markSucceeded(describeFiles(checksums));
             }
         }
@@ -158,6 +158,7 @@ public final class ImportCommand implements Callable<Integer> {
             ImportTopic topic,
             TopicDescription input,
             @Nullable Backup backup,
+            Map<Path, UUID> checksums,
             @Nullable String mismatch)
             throws IOException, InterruptedException {
         ImportSession session = tasks.session();
@@ -167,6 +168,11 @@ public final class ImportCommand implements Callable<Integer> {
                     new ResumePoint(progressDirectory, file, topic.description().topicId() + "/" + partitioner));
         }
         Restore restore = backup == null ? null : new Restore(backup, tasks, input, partitioner);
+        if (restore != null) {
+            try (RangeReader reader = new RangeReader(connection)) {
+                restore.checkExportedInput(tasks, new InputOffsets(topic.admin(), input), reader);
+            }
+        }
         int writerCount = Math.min(threadCount, files.size());
         List<HandoverState> handovers = tasks.readLastProgress().stream()
                 .map(progress -> HandoverState.fromProgress(progress, inputTopic))
@@ -175,7 +181,7 @@ public final class ImportCommand implements Callable<Integer> {
                 && Set.of(HandoverState.HELD, HandoverState.NONE).containsAll(handovers);
         if (isHeld) {
             // A cut-over must also see a run that ends while it waits for a task.
-            sendUnfinishedReceipts(tasks);
+            sendUnfinishedReceipts(tasks, checksums);
         }
         boolean isRestorePending = isHeld && (restore != null || new RestoreState(tasks.readProperties()).hasBackup());
         List<Jobs.Job> jobs = FileImport.createJobs(
@@ -190,7 +196,7 @@ public final class ImportCommand implements Callable<Integer> {
         long[] startOffsets = session.runImport(computeImportId(), () -> {
             requireNoReplay(tasks);
             if (!isHeld) {
-                sendUnfinishedReceipts(tasks);
+                sendUnfinishedReceipts(tasks, checksums);
             }
             if (restore != null) {
                 restore.sendPreamble();
@@ -212,13 +218,14 @@ public final class ImportCommand implements Callable<Integer> {
                 tasks,
                 startOffsets,
                 restore,
+                checksums,
                 filesWithTotals.stream()
                         .anyMatch(file -> backup == null || !backup.files().contains(file)));
     }
 
-    private void sendUnfinishedReceipts(TaskReports tasks) {
+    private void sendUnfinishedReceipts(TaskReports tasks, Map<Path, UUID> checksums) {
         if (tasks.readMetadata().hasLevel3()) {
-            tasks.session().sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ false));
+            tasks.session().sendProperties(ImportReceipts.createUnfinished(files, checksums));
             tasks.session().flushBatches();
         }
     }
@@ -239,7 +246,7 @@ public final class ImportCommand implements Callable<Integer> {
         return files.stream()
                 .filter(checksums::containsKey)
                 .map(file -> new ImportRun.File(
-                        String.valueOf(file.getFileName()),
+                        ImportRun.File.formatName(file),
                         Objects.requireNonNull(checksums.get(file)),
                         partitioner.toString(),
                         filesWithTotals.contains(file)))
@@ -259,7 +266,11 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private void confirmImport(
-            TaskReports tasks, long[] startOffsets, @Nullable Restore restore, boolean hasPlainTotals)
+            TaskReports tasks,
+            long[] startOffsets,
+            @Nullable Restore restore,
+            Map<Path, UUID> checksums,
+            boolean hasPlainTotals)
             throws IOException, InterruptedException {
         if (!tasks.requireAppliedRows(startOffsets)) {
             output.println("Workers of 0.2.0 report a total that would overflow only in their logs.");
@@ -268,11 +279,12 @@ public final class ImportCommand implements Callable<Integer> {
             restore.sendReceipts(output);
         }
         if (tasks.readMetadata().hasLevel3()) {
+            Map<String, String> receipts = ImportReceipts.createFinished(files, checksums, tasks.readProperties());
             tasks.session().sendProperties(Map.of(RestoreState.IMPORTED, RestoreState.TRUE));
             if (hasPlainTotals) {
                 tasks.session().sendProperties(Map.of(RestoreState.IMPORTED_ROWS, RestoreState.TRUE));
             }
-            tasks.session().sendProperties(ImportReceipts.createProperties(files, /* isFinished= */ true));
+            tasks.session().sendProperties(receipts);
             tasks.session().waitForAllTasks();
         }
     }

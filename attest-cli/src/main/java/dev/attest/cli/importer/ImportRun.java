@@ -28,8 +28,12 @@ record ImportRun(
         List<Long> startOffsets,
         List<Long> endOffsets) {
 
-    /** {@code checksum} covers the file's bytes. {@code hasTotals} is known only if the run has succeeded. */
+    /** {@code name} is the absolute path. {@code checksum} covers the file's bytes. {@code hasTotals} is known only if the run has succeeded. */
     record File(String name, UUID checksum, String partitioner, boolean hasTotals) {
+        static String formatName(Path file) {
+            return file.toAbsolutePath().normalize().toString();
+        }
+
         static UUID computeChecksum(Path file) throws IOException {
             ByteBuffer digest = ByteBuffer.wrap(DigestUtils.digest(DigestUtils.getSha256Digest(), file));
             return new UUID(digest.getLong(), digest.getLong());
@@ -41,9 +45,14 @@ record ImportRun(
         }
     }
 
-    /** Returns whether this run completes the failed run {@code earlier}. A corrected file keeps its name. */
+    /** Returns whether this run completes the failed run {@code earlier}. A corrected file keeps its path, and a moved one its checksum. */
     boolean completesRun(ImportRun earlier) {
-        return hasSucceeded && (hasBackup || !earlier.hasBackup) && listNames().containsAll(earlier.listNames());
+        Set<String> names = listNames();
+        Set<String> contentKeys = files.stream().map(File::getContentKey).collect(Collectors.toSet());
+        return hasSucceeded
+                && (hasBackup || !earlier.hasBackup)
+                && earlier.files.stream()
+                        .allMatch(file -> names.contains(file.name()) || contentKeys.contains(file.getContentKey()));
     }
 
     List<File> listImportedFiles() {

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.InputPosition;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -49,12 +50,22 @@ final class InputFingerprint {
         return !actual.equals(UNKNOWN) && !actual.equals(expected);
     }
 
+    /** Returns the part of {@code fingerprint} that a copy of the record at another offset shares. */
+    static Optional<String> findHash(String fingerprint) {
+        int index = fingerprint.indexOf(':');
+        return index < 0 ? Optional.empty() : Optional.of(fingerprint.substring(index + 1));
+    }
+
     private static String formatFingerprint(ConsumerRecord<byte[], byte[]> record) {
+        return record.offset() + ":" + computeHash(record);
+    }
+
+    static String computeHash(ConsumerRecord<byte[], byte[]> record) {
         HashStream64 hash = Hashing.xxh3_64()
                 .hashStream()
                 .putLong(record.timestamp())
                 .putByteArray(Objects.requireNonNullElse(record.key(), new byte[0]))
                 .putByteArray(Objects.requireNonNullElse(record.value(), new byte[0]));
-        return record.offset() + ":" + Long.toHexString(hash.getAsLong());
+        return Long.toHexString(hash.getAsLong());
     }
 }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -24,14 +25,24 @@ record RepeatedImportCheck(Admin admin, RangeReader reader, String applicationId
 
     /** {@code backupOffsets} are the positions of the exported application in its import topic, and {@code snapshotOffsets} those in the input. */
     void requireImports(Predecessors predecessors, List<Long> backupOffsets, List<Long> snapshotOffsets) {
+        requireImportsOf(predecessors.listImporters(snapshotOffsets), predecessors::isExported, backupOffsets);
+    }
+
+    /** Checks only {@code exportedId}, which has another input and so is not among the {@link Predecessors}. */
+    void requireExportedImports(String exportedId, List<Long> backupOffsets) {
+        requireImportsOf(List.of(new ImportLineage.Importer(exportedId, true)), exportedId::equals, backupOffsets);
+    }
+
+    private void requireImportsOf(
+            List<ImportLineage.Importer> importers, Predicate<String> isExportedId, List<Long> backupOffsets) {
         List<ImportRun.File> actual =
                 ImportHistory.readHistory(reader, applicationId).listImportedFiles();
         List<String> orderedIds = new ArrayList<>();
         List<ImportRun.File> expected = new ArrayList<>();
         List<String> causes = new ArrayList<>();
-        for (ImportLineage.Importer importer : predecessors.listImporters(snapshotOffsets)) {
+        for (ImportLineage.Importer importer : importers) {
             String id = importer.id();
-            boolean isExported = predecessors.isExported(id);
+            boolean isExported = isExportedId.test(id);
             ImportAudit audit = id.equals(applicationId)
                     ? null
                     : auditApplication(

@@ -19,6 +19,7 @@ final class Restore {
     private final ImportSession session;
     private final RestoreState state;
     private final Map<String, String> openingProperties;
+    private final List<HandoverState> handovers;
 
     /** Refuses an application in which the backup would not give the exact state. It sends no row. */
     Restore(Backup backup, TaskReports tasks, TopicDescription input, Partitioner partitioner)
@@ -39,7 +40,7 @@ final class Restore {
         openingProperties = state.takeAdditions();
         backup.checksums().forEach(state::addFile);
         List<InputProgress> commits = tasks.readProgress();
-        List<HandoverState> handovers = commits.stream()
+        handovers = commits.stream()
                 .map(progress -> HandoverState.fromProgress(progress, input.name()))
                 .toList();
         for (SnapshotPosition position : backup.positions()) {
@@ -71,6 +72,25 @@ final class Restore {
         if (missing != null && !isHeld) {
             throw new ConfigurationException("The files lack " + missing
                     + ". Only an application that waits with --await-cutover can import a backup in parts");
+        }
+    }
+
+    /** An application that has started without this backup gets no cut-over, so its import runs the checks of the input. */
+    void checkExportedInput(TaskReports tasks, InputOffsets input, RangeReader reader) {
+        if (openingProperties.isEmpty() || handovers.stream().allMatch(HandoverState.HELD::equals)) {
+            return;
+        }
+        ExportedInput exported = new ExportedInput(state, tasks, input, reader);
+        long[] startOffsets = handovers.stream()
+                .mapToLong(handover -> Math.max(0, handover.startOffset()))
+                .toArray();
+        if (exported.isOtherTopic()) {
+            exported.describeWrongStart(startOffsets)
+                    .or(exported::describeUnreadRecords)
+                    .ifPresent(cause -> {
+                        throw new ConfigurationException(
+                                cause + ". Restore into a new application with --await-cutover");
+                    });
         }
     }
 

@@ -33,14 +33,23 @@ final class RestoreState {
     private static final String PARTITIONER_PREFIX = "partitioner/";
     private static final int MAX_LISTED_COUNT = 5;
 
-    private record SourceTask(
+    /**
+     * One exported task.
+     *
+     * @param windowSeconds 0 if the backup does not state it
+     * @param origin equal for all tasks of one application, or empty if it is unknown
+     */
+    record SourceTask(
             int partition,
             int partitionCount,
             long nextOffset,
             String topicId,
             String idsChecksum,
             String totalsChecksum,
-            long importOffset) {
+            long importOffset,
+            String inputFingerprint,
+            long windowSeconds,
+            String origin) {
         static SourceTask parseValue(String value) {
             String[] parts = value.split(",", -1);
             return new SourceTask(
@@ -50,7 +59,10 @@ final class RestoreState {
                     parts[3],
                     parts[4],
                     parts[5],
-                    parts.length > 6 ? Long.parseLong(parts[6]) : 0);
+                    parts.length > 6 ? Long.parseLong(parts[6]) : 0,
+                    parts.length > 7 ? parts[7] : InputFingerprint.UNKNOWN,
+                    parts.length > 8 ? Long.parseLong(parts[8]) : 0,
+                    parts.length > 9 ? parts[9] : "");
         }
     }
 
@@ -64,14 +76,27 @@ final class RestoreState {
     void addTask(SnapshotPosition position) {
         TaskContent content =
                 Objects.requireNonNullElse(position.content(), new TaskContent("", 0, 0, "", 0, "", 0, "", 0, ""));
+        String origin =
+                position.content() == null ? position.topicId() : content.applicationId() + "/" + content.output();
         addProperty(
                 TASK_PREFIX + position.computeChecksum(),
                 position.partition() + "," + content.partitionCount() + "," + position.nextOffset() + ","
                         + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + ","
-                        + content.importOffset());
+                        + content.importOffset() + "," + content.inputFingerprint() + "," + content.windowSeconds()
+                        + "," + origin);
         if (!content.output().isEmpty()) {
-            addProperty(formatSourceName(position.topicId(), content.output()), content.applicationId());
+            addSource(position.topicId(), content.output(), content.applicationId());
         }
+    }
+
+    /** Records an input and an {@linkplain TaskContent#output output} of the exported application. */
+    void addSource(String inputTopicId, String output, String applicationId) {
+        addProperty(formatSourceName(inputTopicId, output), applicationId);
+    }
+
+    /** Returns the exported application, whatever its input. */
+    Optional<String> findApplicationId() {
+        return streamValues(SOURCE_PREFIX).findFirst();
     }
 
     /** Returns the exported application if it has this input and this {@linkplain TaskContent#output output}. */
@@ -120,7 +145,13 @@ final class RestoreState {
     void requireSingleBackup() {
         List<SourceTask> tasks = listTasks();
         if (tasks.stream().map(SourceTask::partition).distinct().count() < tasks.size()
-                || tasks.stream().map(SourceTask::partitionCount).distinct().count() > 1) {
+                || tasks.stream().map(SourceTask::partitionCount).distinct().count() > 1
+                || tasks.stream()
+                                .map(SourceTask::origin)
+                                .filter(origin -> !origin.isEmpty())
+                                .distinct()
+                                .count()
+                        > 1) {
             throw new ConfigurationException(
                     "These files and those that the application has imported are not of one backup."
                             + " Restore one backup, with its own " + SnapshotPosition.FILE_NAME
@@ -162,7 +193,7 @@ final class RestoreState {
         TaskContent content = positions.get(0).content();
         if (content != null) {
             // A task that has read no payment has exported no topic ID.
-            addProperty(formatSourceName(topicId, content.output()), content.applicationId());
+            addSource(topicId, content.output(), content.applicationId());
         }
         requireSingleBackup();
         String missing = describeMissingParts();
@@ -188,7 +219,7 @@ final class RestoreState {
         }
     }
 
-    private List<SourceTask> listTasks() {
+    List<SourceTask> listTasks() {
         return streamValues(TASK_PREFIX).map(SourceTask::parseValue).toList();
     }
 

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -75,6 +77,30 @@ final class ResultScan {
 
     /** Call it after the fence of the application. */
     void scanTopic(String topic) throws ExecutionException, InterruptedException {
+        scanResults(topic, result -> true);
+    }
+
+    /** Covers only the results of input offsets below {@code limitOffsets}, which is indexed by task. */
+    void scanTopicBelow(String topic, long[] limitOffsets) throws ExecutionException, InterruptedException {
+        scanResults(
+                topic,
+                result -> result.task() < limitOffsets.length && result.inputOffset() < limitOffsets[result.task()]);
+    }
+
+    /** Returns whether each payment from the snapshot up to the last result of {@code task} has a result. */
+    boolean hasAllResults(int task) {
+        OffsetRange range = new OffsetRange(getStartOffset(task), endOffsets[task]);
+        long resultCount = getDigest(task).count();
+        if (resultCount == range.end() - range.start()) {
+            return true;
+        }
+        LongAdder paymentCount = new LongAdder();
+        reader.readRange(
+                new TopicPartition(input.description().name(), task), range, record -> paymentCount.increment());
+        return resultCount == paymentCount.sum();
+    }
+
+    private void scanResults(String topic, Predicate<Result> filter) throws ExecutionException, InterruptedException {
         List<OffsetRange> ranges = reader.fetchRanges(topic);
         if (ranges.isEmpty()) {
             return;
@@ -93,7 +119,8 @@ final class ResultScan {
                             partition,
                             new OffsetRange(ranges.get(index).start(), ends[index]),
                             timeOffsets[index],
-                            ends.length == inputEnds.length)
+                            ends.length == inputEnds.length,
+                            filter)
                     .values()
                     .forEach(results -> addResults(partition, results));
         }
@@ -104,13 +131,20 @@ final class ResultScan {
      * back to {@code timeOffset}, its first offset at the snapshot's stream time.
      */
     private Map<Integer, TaskResults> scanPartition(
-            TopicPartition partition, OffsetRange range, long timeOffset, boolean isCopartitioned) {
+            TopicPartition partition,
+            OffsetRange range,
+            long timeOffset,
+            boolean isCopartitioned,
+            Predicate<Result> filter) {
         Map<Integer, TaskResults> tasks = new HashMap<>();
         long endOffset = range.end();
         for (long span = MIN_CHUNK_OFFSETS; endOffset > range.start(); span = Math.min(2 * span, MAX_CHUNK_OFFSETS)) {
             OffsetRange chunk = new OffsetRange(Math.max(range.start(), endOffset - span), endOffset);
             Deque<Result> results = new ArrayDeque<>();
-            reader.readRange(partition, chunk, record -> parseResult(record).ifPresent(results::push));
+            reader.readRange(
+                    partition,
+                    chunk,
+                    record -> parseResult(record).filter(filter).ifPresent(results::push));
             results.forEach(result -> tasks.computeIfAbsent(result.task(), task -> new TaskResults(result))
                     .addEarlierResult(result, getStartOffset(result.task())));
             endOffset = chunk.start();
