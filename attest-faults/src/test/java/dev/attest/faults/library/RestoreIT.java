@@ -7,8 +7,10 @@ import static org.awaitility.Awaitility.await;
 import dev.attest.api.Partitioner;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.process.CommandResult;
+import dev.attest.faults.process.Transactions;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.payments.ImportContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -207,7 +210,15 @@ class RestoreIT {
             await().atMost(MigratingApplication.TIMEOUT)
                     .until(() -> application.readWorkerLog().contains("HALT"));
 
-            application.runRecover("skip", "--partition=" + wrongPartition, "--topic=skipped-import", "--offset=2");
+            // The partition of the preceding receipt depends on the path of the file.
+            long batchOffset = new Transactions(cluster, "skipped")
+                    .readTopic("skipped-import", IsolationLevel.READ_COMMITTED).stream()
+                            .filter(record -> ImportContent.hasRows(record.value()))
+                            .findFirst()
+                            .orElseThrow()
+                            .offset();
+            application.runRecover(
+                    "skip", "--partition=" + wrongPartition, "--topic=skipped-import", "--offset=" + batchOffset);
 
             assertThat(result.join().requireExitCode(1)).contains("an operator removed the batch");
         }
