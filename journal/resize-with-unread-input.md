@@ -1,0 +1,11 @@
+# A move to a new input omitted payments of the old one
+
+Found by an independent model tester. A late producer wrote to the old input after the workers had stopped. `cutover --from-beginning` exited with 0, and those payments never got a result.
+
+**Cause.** No check applied to a backup of another topic ID.
+
+**Fix.** `ExportedInput` finds the old input by its ID, and refuses payments, deleted records or an open transaction after the backup. It also audits the exported application's later imports. It sees neither another cluster nor writes after the cut-over.
+
+**Test.** `RestoreExactnessIT.newInputNeedsAllPaymentsAndImportsOfTheExportedApplication`.
+
+**Cost.** Copying a running application's state to another input needs `--skip-results`.
