@@ -2,6 +2,7 @@ package dev.attest.log;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -151,7 +152,12 @@ public interface Log extends AutoCloseable {
     CompletableFuture<LeaderChanges> findLeaderChanges(TopicPartition partition, int sinceEpoch, long minOffset);
 
     /** Returns whether a transaction coordinator knows {@code producerId} as that of a session of this application. */
-    CompletableFuture<Boolean> isSessionProducer(long producerId);
+    default CompletableFuture<Boolean> isSessionProducer(long producerId) {
+        return findSessionId(producerId).thenApply(Optional::isPresent);
+    }
+
+    /** Returns the session of this application for which a transaction coordinator knows {@code producerId}. */
+    CompletableFuture<Optional<UUID>> findSessionId(long producerId);
 
     /**
      * Returns whether {@code producerId} is a session's, and its coordinator has written the markers of all its transactions so

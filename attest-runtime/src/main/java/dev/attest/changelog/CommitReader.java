@@ -20,6 +20,7 @@ public final class CommitReader implements AutoCloseable {
     private final TopicPartition partition;
     private final Changelog changelog;
     private final CommitRecordDecoder decoder = new CommitRecordDecoder();
+    private final RecentWriters recentWriters = new RecentWriters();
     private final long startOffset;
     private Cursor cursor;
     private Cursor.@Nullable Batch batch;
@@ -127,6 +128,10 @@ public final class CommitReader implements AutoCloseable {
         return lastHeaders == null ? OutputOffsets.EMPTY : OutputHeader.decodeHeader(lastHeaders);
     }
 
+    public RecentWriters getRecentWriters() {
+        return recentWriters;
+    }
+
     public long getReadBytes() {
         return readBytes;
     }
@@ -196,6 +201,7 @@ public final class CommitReader implements AutoCloseable {
                     schemaSearch = SchemaSearch.ENDED;
                     undecodedOffset = -1;
                     lastHeaders = batch.records().readHeaders(nextIndex - 1);
+                    recentWriters.addCommit(commit.offset(), lastHeaders);
                     return commit;
                 }
             }
@@ -214,6 +220,9 @@ public final class CommitReader implements AutoCloseable {
         int length = records.getValueLength(index);
         position = Math.max(firstOffset, offset + 1);
         if (records.getKeyLength(index) != FetchedRecords.NULL_LENGTH || length == FetchedRecords.NULL_LENGTH) {
+            if (records.getKeyLength(index) == Barrier.KEY_LENGTH) {
+                recentWriters.addBarrier(records.get(index));
+            }
             hasPassedBarrier |= barrier != null && barrier.matches(records.get(index));
             return null;
         }

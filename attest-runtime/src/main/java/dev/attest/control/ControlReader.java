@@ -196,6 +196,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public int getLeaderEpoch() {
+        return visible.getLeaderEpoch();
+    }
+
+    @Override
     public TaskControl getTask(int partition) {
         return visible.getTask(partition);
     }

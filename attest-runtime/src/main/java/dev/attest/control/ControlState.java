@@ -53,6 +53,7 @@ public final class ControlState implements ControlView {
     private volatile boolean isLevelHeld;
     private volatile @Nullable Agreement agreement;
     private volatile long position;
+    private volatile int leaderEpoch;
     private volatile long taskChangePosition;
     private boolean hasLoggedForeignRecord;
 
@@ -87,6 +88,7 @@ public final class ControlState implements ControlView {
             }
         }
         readError = errorsByKey.isEmpty() ? null : errorsByKey.get(errorsByKey.firstKey());
+        leaderEpoch = Math.max(getLeaderEpoch(), batch.next().leaderEpoch());
         position = batch.next().offset();
         if (!changedPartitions.isEmpty()) {
             taskChangePosition = position;
@@ -328,6 +330,11 @@ public final class ControlState implements ControlView {
     @Override
     public long getPosition() {
         return position;
+    }
+
+    @Override
+    public int getLeaderEpoch() {
+        return leaderEpoch;
     }
 
     @Override

@@ -11,6 +11,9 @@ public interface ControlView {
     /** Returns the offset after the last record read. Values read after this call reflect at least that prefix. */
     long getPosition();
 
+    /** Returns the leader epoch of the last record read, or 0. Values read after this call reflect at least that record. */
+    int getLeaderEpoch();
+
     /** Returns the same instance until a record changes the task. */
     TaskControl getTask(int partition);
 

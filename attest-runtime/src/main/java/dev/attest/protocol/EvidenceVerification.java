@@ -260,7 +260,7 @@ public final class EvidenceVerification {
      * all commits of this claim. From a stale one, a later search would find other tasks' results.
      */
     private void updateBaseline(ControlRecord.Baseline baseline, PassedBarrier barrier) {
-        OutputOffsets offsets = createWriter().getOutputOffsets();
+        OutputOffsets offsets = createWriter(barrier.getClaim()).getOutputOffsets();
         if (!offsets.hasSameTopics(baseline.outputs()) && !hasLaterCommit(barrier)) {
             var unused = ownership
                     .writer()
@@ -270,7 +270,7 @@ public final class EvidenceVerification {
     }
 
     /** Requires {@link Status#ENDED}. */
-    EvidenceWriter createWriter() {
-        return new EvidenceWriter(changelog.partition(), getReceiptOrigin(), outputEnds, ownership.control());
+    EvidenceWriter createWriter(SessionClaim claim) {
+        return new EvidenceWriter(changelog.partition(), getReceiptOrigin(), outputEnds, ownership.control(), claim);
     }
 }

@@ -2,6 +2,7 @@ package dev.attest.protocol;
 
 import dev.attest.changelog.LostCommitCheck;
 import dev.attest.changelog.OutputHeader;
+import dev.attest.changelog.RecentWriters;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlView;
@@ -13,6 +14,7 @@ import dev.attest.log.WriteReceipt;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ public final class EvidenceWriter {
     private final UUID changelogId;
     private final long generation;
     private final ControlView control;
+    private final SessionClaim claim;
     private final Map<TopicPartition, UUID> outputIds = new HashMap<>();
     private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
     private long changelogEndOffset;
@@ -38,7 +41,9 @@ public final class EvidenceWriter {
             TopicPartition changelog,
             WriteReceipt.Origin origin,
             List<LostCommitCheck.OutputEnd> outputEnds,
-            ControlView control) {
+            ControlView control,
+            SessionClaim claim) {
+        this.claim = claim;
         this.control = control;
         this.changelog = changelog;
         changelogId = origin.changelogId();
@@ -82,15 +87,20 @@ public final class EvidenceWriter {
         });
     }
 
-    /** Returns the changelog records that carry {@code record}, the last one with the {@link OutputHeader}. */
+    /** Returns the changelog records that carry {@code record}, the last one with the {@link OutputHeader} and the control epoch. */
     public List<ProducerRecord<byte[], byte[]>> encodeRecord(CommitRecord record, int maxRecordBytes) {
-        if (outputIds.isEmpty()) {
-            return Participant.encodeRecord(record, changelog, maxRecordBytes);
+        List<Header> headers = new ArrayList<>();
+        if (!outputIds.isEmpty()) {
+            headers.add(OutputHeader.encodeHeader(outputOffsets));
         }
-        Header header = OutputHeader.encodeHeader(outputOffsets);
-        var parts = Participant.encodeRecord(
-                record, changelog, maxRecordBytes - header.key().length() - header.value().length);
-        parts.get(parts.size() - 1).headers().add(header);
+        if (claim.getControlEpoch() > 0) {
+            headers.add(RecentWriters.encodeHeader(claim.getControlEpoch()));
+        }
+        int headerBytes = headers.stream()
+                .mapToInt(header -> header.key().length() + header.value().length)
+                .sum();
+        var parts = Participant.encodeRecord(record, changelog, maxRecordBytes - headerBytes);
+        headers.forEach(parts.get(parts.size() - 1).headers()::add);
         return parts;
     }
 

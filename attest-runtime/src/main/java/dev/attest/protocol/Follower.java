@@ -5,6 +5,7 @@ import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.RebuildStartSearch;
+import dev.attest.changelog.RecentWriters;
 import dev.attest.control.OutputOffsets;
 import dev.attest.log.Cursor;
 import dev.attest.log.OffsetRange;
@@ -64,6 +65,11 @@ public final class Follower implements AutoCloseable {
     /** Returns the output offsets of the copy's last commit. Requires a passed barrier. */
     OutputOffsets getOutputOffsets() {
         return Objects.requireNonNull(reader).getOutputOffsets();
+    }
+
+    /** Requires a passed barrier. */
+    RecentWriters getRecentWriters() {
+        return Objects.requireNonNull(reader).getRecentWriters();
     }
 
     Replica getCopy() {

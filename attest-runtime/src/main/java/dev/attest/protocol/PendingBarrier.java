@@ -16,7 +16,9 @@ public final class PendingBarrier {
 
     PendingBarrier(ExclusiveClaim claim, Changelog changelog, UUID nonce) {
         this.claim = claim;
-        barrier = new Barrier(nonce, claim.getClaim().getClaimOffset());
+        SessionClaim writer = claim.getClaim();
+        barrier =
+                new Barrier(nonce, writer.getClaimOffset(), writer.getSession().getId(), writer.getControlEpoch());
         append = changelog
                 .scheduling()
                 .watch(changelog

@@ -42,6 +42,7 @@ public final class SessionClaim {
     private final long knownPosition;
 
     private CompletableFuture<?> repair = CompletableFuture.completedFuture(null);
+    private int controlEpoch;
     private boolean hasPolled;
     private boolean isReadBack;
     private boolean isAwaitingRelease;
@@ -96,6 +97,15 @@ public final class SessionClaim {
         return append.join();
     }
 
+    /** Returns the latest leader epoch of the control topic in which {@link #poll} has found the claim live. */
+    int getControlEpoch() {
+        return controlEpoch;
+    }
+
+    Fencer getFencer() {
+        return context.fencer();
+    }
+
     /** Advances the fencing, and ends the session if a later owner has removed the claim. */
     public Status poll() {
         if (session.hasEnded() || append.isCompletedExceptionally()) {
@@ -109,10 +119,12 @@ public final class SessionClaim {
         if (!append.isDone() || context.control().getPosition() <= getClaimOffset()) {
             return Status.PENDING;
         }
+        int leaderEpoch = context.control().getLeaderEpoch();
         TaskControl task = context.control().getTask(claim.partition());
         if (!checkClaim(task)) {
             return Status.FAILED;
         }
+        controlEpoch = leaderEpoch;
         renewable.advanceRenewal(task);
         if (!isReadBack) {
             isAwaitingRelease = !startRemovals(task, getClaimOffset());

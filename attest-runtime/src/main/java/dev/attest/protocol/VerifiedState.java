@@ -54,7 +54,7 @@ public final class VerifiedState {
         this.logStart = logStart;
         this.description = description;
         evidence.checkResult();
-        evidenceWriter = evidence.createWriter();
+        evidenceWriter = evidence.createWriter(barrier.getClaim());
         claim = barrier.getClaim();
         buffer = store.openWriteBuffer(definitions);
     }

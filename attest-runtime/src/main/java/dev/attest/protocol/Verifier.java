@@ -35,13 +35,14 @@ public final class Verifier {
     private final LogMonitor monitor;
     private final EvidenceVerification evidence;
     private final Scheduling scheduling;
-    private final UUID barrierNonce;
+    private final WriterFence writerFence;
     private final long topicCheckTicket;
     private final Request<OffsetRange> offsets;
     private final long initialAppliedCount;
 
     private final long timeoutMs;
 
+    private UUID barrierNonce;
     private @Nullable PendingBarrier barrier;
     private @Nullable CommitPoint commitBeforeBarrier;
     private @Nullable TearCheck tearCheck;
@@ -73,6 +74,7 @@ public final class Verifier {
         this.barrierNonce = barrierNonce;
         changelog = follower.getChangelog();
         scheduling = changelog.scheduling();
+        writerFence = new WriterFence(claim, changelog);
         topicCheckTicket = monitor.requestCheck();
         offsets = changelog.requestOffsets();
         lastProgressMs = scheduling.getNowMs();
@@ -102,7 +104,7 @@ public final class Verifier {
         return isAwaitingCheckpoint || follower.isAwaitingDisk();
     }
 
-    /** Returns whether the latest poll waited for batches of the changelog or an output, and has read none. */
+    /** Returns whether the latest poll waited for a {@link WriterFence}, or for batches of the changelog or an output, in vain. */
     public boolean isAwaitingBatches() {
         return isAwaitingBatches && lastProgressMs < scheduling.getNowMs();
     }
@@ -139,7 +141,7 @@ public final class Verifier {
         }
         PassedBarrier passed = pollBarrier();
         boolean hasOffsets = offsets.poll();
-        if (passed == null) {
+        if (passed == null || barrier == null) {
             pollLostMarkerCheck();
             waitFor(
                     barrier == null
@@ -147,6 +149,9 @@ public final class Verifier {
                             : barrier.getOffset() < 0
                                     ? "the append of its barrier"
                                     : "its barrier at offset " + barrier.getOffset() + " of " + changelog.partition());
+            return null;
+        }
+        if (!writerFence.isComplete() && !pollWriterFence()) {
             return null;
         }
         claim.getTrace().recordStep(AcquisitionTrace.Step.BARRIER_READ);
@@ -193,6 +198,20 @@ public final class Verifier {
                 passed, follower, definitions, offsets.getResult().start(), monitor.getDescription(), evidence);
     }
 
+    /** Returns true once no session whose claim can be lost commits after the barrier. A fence discards the barrier. */
+    private boolean pollWriterFence() {
+        WriterFence.Status status = writerFence.poll(follower.getRecentWriters());
+        isAwaitingBatches = status == WriterFence.Status.PENDING;
+        if (status == WriterFence.Status.PENDING) {
+            waitFor("the fence of the sessions from before an election of the control topic's leader");
+        } else if (status == WriterFence.Status.NEEDS_BARRIER) {
+            barrier = null;
+            barrierNonce = new UUID(barrierNonce.getMostSignificantBits(), barrierNonce.getLeastSignificantBits() + 1);
+            scheduling.scheduleStep(0);
+        }
+        return status == WriterFence.Status.COMPLETE;
+    }
+
     /** Returns true once the task has no torn transaction that it may repair. A repair ends the attempt, so that the next one verifies it. */
     private boolean pollTearCheck(PassedBarrier passed) {
         if (tearCheck == null) {
@@ -221,7 +240,7 @@ public final class Verifier {
                     tear = tear.withReceiptOrigin(evidence.getReceiptOrigin());
                 }
                 LOGGER.warn(
-                        "Task {}: {}. Committing its aborted records again",
+                        "Task {}: {}. Committing a repair",
                         changelog.partition().partition(),
                         tear.description());
                 repair = claim.commitRepair(tear);

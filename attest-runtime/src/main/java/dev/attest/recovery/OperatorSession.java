@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
+import dev.attest.changelog.RecentWriters;
 import dev.attest.changelog.Tear;
 import dev.attest.changelog.TearCheck;
 import dev.attest.commit.Participant;
@@ -14,6 +15,7 @@ import dev.attest.control.Logged;
 import dev.attest.control.Roster;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
+import dev.attest.log.Cursor;
 import dev.attest.log.Log;
 import dev.attest.log.WriteReceipt;
 import dev.attest.protocol.ExclusiveClaim;
@@ -22,6 +24,7 @@ import dev.attest.protocol.OwnershipContext;
 import dev.attest.protocol.PassedBarrier;
 import dev.attest.protocol.PendingBarrier;
 import dev.attest.protocol.SessionClaim;
+import dev.attest.protocol.WriterFence;
 import dev.attest.runtime.RandomIds;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
@@ -29,6 +32,7 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
+import dev.attest.store.InputPosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +118,7 @@ final class OperatorSession implements AutoCloseable {
             session.end("the repair failed");
             throw e;
         }
-        log.printLine("Task " + partition + ": " + tear.description() + ". Committed its aborted records again"
+        log.printLine("Task " + partition + ": " + tear.description() + ". Committed a repair"
                 + (tear.losses().isEmpty()
                         ? "."
                         : ", but Kafka has deleted " + String.join(", and ", tear.losses()) + "."));
@@ -141,6 +145,51 @@ final class OperatorSession implements AutoCloseable {
     }
 
     private PassedBarrier passBarrier() {
+        WriterFence fence = new WriterFence(claim, log.getSource().openChangelog(changelog.partition()));
+        PassedBarrier passed;
+        do {
+            passed = appendAndReadBarrier();
+            RecentWriters writers = readRecentWriters(passed.getOffset());
+            log.waitUntil(
+                    "the fence of the last writers of " + changelog,
+                    () -> fence.poll(writers) != WriterFence.Status.PENDING);
+        } while (!fence.isComplete());
+        return passed;
+    }
+
+    /** Decodes no commit, because the changelog can have unreadable ones. */
+    private RecentWriters readRecentWriters(long barrierOffset) {
+        int partition = changelog.partition();
+        CommittedRecord last =
+                log.getSource().findLastCommit(partition, barrierOffset + 1, ChangelogSource.UnreadableRecords.SKIP);
+        long startOffset = last == null ? log.getSource().getOffsets(partition).start() : last.offset();
+        Changelog source = log.getSource().openChangelog(partition);
+        RecentWriters writers = new RecentWriters();
+        try (Cursor cursor =
+                source.reader().openCursor(changelog, new InputPosition(startOffset, -1), source.scheduling()::wake)) {
+            log.waitUntil("the last writers of " + changelog, () -> pollWriters(cursor, writers, barrierOffset));
+        }
+        return writers;
+    }
+
+    /** Adds the fetched records to {@code writers}, and returns whether {@code cursor} has passed {@code barrierOffset}. */
+    private static boolean pollWriters(Cursor cursor, RecentWriters writers, long barrierOffset) {
+        for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
+            for (var record : batch.records()) {
+                if (record.key() == null && record.value() != null) {
+                    writers.addCommit(record.offset(), record.headers());
+                } else {
+                    writers.addBarrier(record);
+                }
+            }
+            if (batch.next().offset() > barrierOffset) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private PassedBarrier appendAndReadBarrier() {
         int partition = changelog.partition();
         log.waitUntil("the claim on task " + partition, () -> claim.poll() != SessionClaim.Status.PENDING);
         ExclusiveClaim exclusive = claim.pollExclusive();
@@ -260,6 +309,11 @@ final class OperatorSession implements AutoCloseable {
         @Override
         public long getPosition() {
             return control.getPosition();
+        }
+
+        @Override
+        public int getLeaderEpoch() {
+            return control.getLeaderEpoch();
         }
 
         @Override

@@ -47,8 +47,12 @@ final class InputProducer {
     /** Appends one record to every task's input. */
     void appendToAll() {
         for (int partition = 0; partition < environment.scenario().taskCount(); partition++) {
-            environment.cluster().append(createInput(partition));
+            appendTo(partition);
         }
+    }
+
+    void appendTo(int partition) {
+        environment.cluster().append(createInput(partition));
     }
 
     private void scheduleBurst(long burstGeneration) {

@@ -445,8 +445,8 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Boolean> isSessionProducer(long producerId) {
-        return findSessionTransactionalId(producerId).thenApply(Optional::isPresent);
+    public CompletableFuture<Optional<UUID>> findSessionId(long producerId) {
+        return findSessionTransactionalId(producerId).thenApply(id -> id.flatMap(topics::findSessionId));
     }
 
     @Override

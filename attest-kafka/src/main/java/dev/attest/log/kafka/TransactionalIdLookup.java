@@ -2,12 +2,12 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
@@ -31,11 +31,7 @@ final class TransactionalIdLookup {
      */
     static CompletableFuture<List<TransactionState>> listTransactionalIds(RequestLoop loop, long producerId) {
         return fetchMetadata(loop)
-                .thenCompose(before -> before.brokers().stream()
-                        .map(broker -> askBroker(loop, broker, producerId))
-                        .reduce((first, second) -> first.thenCombine(second, Stream::concat))
-                        .orElseThrow()
-                        .thenApply(Stream::toList)
+                .thenCompose(before -> askBrokers(loop, before.brokers(), producerId)
                         .thenCompose(states -> !states.isEmpty()
                                 ? CompletableFuture.completedFuture(states)
                                 : fetchMetadata(loop).thenApply(after -> {
@@ -72,13 +68,27 @@ final class TransactionalIdLookup {
         return epochs;
     }
 
-    private static CompletableFuture<Stream<TransactionState>> askBroker(
-            RequestLoop loop, Node broker, long producerId) {
+    /** Completes with the first answer that has an ID, so that only its coordinator must be reachable. */
+    private static CompletableFuture<List<TransactionState>> askBrokers(
+            RequestLoop loop, Collection<Node> brokers, long producerId) {
+        CompletableFuture<List<TransactionState>> found = new CompletableFuture<>();
+        CompletableFuture<?>[] answers = brokers.stream()
+                .map(broker -> askBroker(loop, broker, producerId).thenAccept(states -> {
+                    if (!states.isEmpty()) {
+                        found.complete(states);
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        return found.applyToEither(
+                CompletableFuture.allOf(answers).thenApply(unused -> found.getNow(List.of())), states -> states);
+    }
+
+    private static CompletableFuture<List<TransactionState>> askBroker(RequestLoop loop, Node broker, long producerId) {
         var request = new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId));
         return loop.call(connections -> broker, POLICY, new ListTransactionsRequest.Builder(request), response -> {
             var data = ((ListTransactionsResponse) response).data();
             Errors.forCode(data.errorCode()).maybeThrow();
-            return data.transactionStates().stream();
+            return data.transactionStates();
         });
     }
 }

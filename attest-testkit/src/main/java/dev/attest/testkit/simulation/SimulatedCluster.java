@@ -4,6 +4,7 @@ import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.PublishedOffset;
+import dev.attest.log.SessionIds;
 import dev.attest.log.Topics;
 import dev.attest.log.TransactionWriter;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -212,9 +214,11 @@ public final class SimulatedCluster {
         transactionalIds.values().forEach(id -> forgottenProducerIds.add(id.getKafkaProducerId()));
     }
 
-    boolean isSessionProducer(long producerId) {
-        return !forgottenProducerIds.contains(producerId)
-                && transactionalIds.values().stream().anyMatch(id -> id.getKafkaProducerId() == producerId);
+    Optional<UUID> findSessionId(long producerId) {
+        return transactionalIds.values().stream()
+                .filter(id -> id.getKafkaProducerId() == producerId && !forgottenProducerIds.contains(producerId))
+                .findFirst()
+                .map(id -> SessionIds.getSessionId(id.getProducerId()));
     }
 
     public SimulatedTransactionLog getTransactionLog() {

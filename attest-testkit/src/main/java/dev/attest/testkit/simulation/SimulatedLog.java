@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -279,11 +280,11 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Boolean> isSessionProducer(long producerId) {
+    public CompletableFuture<Optional<UUID>> findSessionId(long producerId) {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "transactions"),
                 DELIVERY_TIMEOUT_MS,
-                () -> cluster.isSessionProducer(producerId));
+                () -> cluster.findSessionId(producerId));
     }
 
     @Override
