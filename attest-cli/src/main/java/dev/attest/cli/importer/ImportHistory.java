@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class ImportHistory {
     private static final int RUN_TYPE = 45;
     private static final int SUCCESSOR_TYPE = 46;
+    private static final int PREDECESSORS_TYPE = 47;
     private static final int FORMAT_VERSION = 2;
     private static final String KEY_PREFIX = "import/";
     private static final String SUCCESSOR_KEY = KEY_PREFIX + "successor";
+    private static final String PREDECESSORS_KEY = "predecessors";
 
     /** An absent run leaves offsets unexplained, for which {@link ImportAudit} refuses. */
     private static final int MAX_RUN_BYTES = 768 << 10;
@@ -36,6 +39,8 @@ final class ImportHistory {
 
     /** By key, in the order of their last writes. */
     private final Map<String, byte[]> values = new LinkedHashMap<>();
+
+    private byte @Nullable [] predecessors;
 
     private ImportHistory(String applicationId) {
         control = Topics.createInternal(applicationId).getControl();
@@ -50,6 +55,8 @@ final class ImportHistory {
                 history.values.remove(key);
                 if (key.startsWith(KEY_PREFIX) && record.value() != null) {
                     history.values.put(key, record.value());
+                } else if (key.equals(PREDECESSORS_KEY)) {
+                    history.predecessors = record.value();
                 }
             });
         }
@@ -90,6 +97,23 @@ final class ImportHistory {
                 new WireWriter(FORMAT_VERSION)
                         .writeLong(SUCCESSOR_TYPE)
                         .writeString(successorId)
+                        .toByteArray());
+    }
+
+    /** Returns whether this application's cut-over has replaced {@code applicationId}, or nothing without its record. */
+    Optional<Boolean> hasPredecessor(String applicationId) {
+        return Optional.ofNullable(predecessors)
+                .map(value ->
+                        List.of(openValue(value).readString().split(",", -1)).contains(applicationId));
+    }
+
+    void writePredecessors(Log log, Set<String> applicationIds) {
+        appendValue(
+                log,
+                PREDECESSORS_KEY,
+                new WireWriter(FORMAT_VERSION)
+                        .writeLong(PREDECESSORS_TYPE)
+                        .writeString(String.join(",", applicationIds))
                         .toByteArray());
     }
 

@@ -162,6 +162,11 @@ final class Predecessors {
 
     /** Tells a later restore that the new application has taken their imports over. */
     void recordSuccessor() {
+        if (tasks.readMetadata().hasLevel3()) {
+            // It outlives the loss of a predecessor's control topic.
+            ImportHistory.readHistory(reader, tasks.applicationId())
+                    .writePredecessors(tasks.changelog().getLog(), writerIds);
+        }
         for (String id : writerIds) {
             // A worker of 0.1.0 would refuse the record.
             boolean acceptsRecord = findMetadata(id)

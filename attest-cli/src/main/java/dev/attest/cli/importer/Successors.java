@@ -69,14 +69,17 @@ public final class Successors {
     }
 
     /**
-     * The record of a successor can be lost, or name an ID that is used again, so the topics decide. Inputs are compared by
-     * name, because only one of the applications may have been repinned.
+     * The record of a successor can be lost, or name an ID that is used again, so the topics decide. A recorded
+     * successor's input is compared by name, because only one of the applications may have been repinned.
      */
     private boolean isSuccessor(String id, String ownId, ApplicationMetadata own, boolean isRecorded) {
         try {
             Optional<ApplicationMetadata> metadata = findMetadata(id);
             if (metadata.isEmpty() || own.describeOutput().isEmpty()) {
-                return isRecorded || continuesInput(id, ownId);
+                ImportHistory history = ImportHistory.readHistory(reader, id);
+                return isRecorded
+                        || (history.findSuccessor().filter(ownId::equals).isEmpty()
+                                && history.hasPredecessor(ownId).orElseGet(() -> continuesInput(id, ownId)));
             }
             ApplicationMetadata other = metadata.get();
             boolean sharesOutput = other.findOutputTopic()
@@ -84,7 +87,9 @@ public final class Successors {
                     .isPresent();
             return (isRecorded || sharesOutput)
                     && other.streamInputTopics()
-                            .filter(own.streamInputTopics().toList()::contains)
+                            .filter(topic -> isRecorded
+                                    ? own.streamInputTopics().anyMatch(topic::equals)
+                                    : other.sharesTopic(own, topic))
                             .anyMatch(topic -> hasStarted(id, other, topic, isRecorded));
         } catch (AuthorizationException e) {
             // It belongs to another Kafka user.

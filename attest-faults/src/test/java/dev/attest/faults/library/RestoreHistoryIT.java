@@ -4,6 +4,7 @@ import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restore continues the history that its backup reflects, or is refused. */
 class RestoreHistoryIT {
@@ -272,9 +273,9 @@ class RestoreHistoryIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"input", "control", "next-control", "control next-control"})
-    void replacedApplicationStaysHaltedAfterATopicIsLost(String lostSuffixes) throws IOException {
-        String id = "lost." + lostSuffixes.replaceAll("[ -]", ".");
+    @CsvSource({"input,0", "control,0", "control,1", "next-control,0", "control next-control,0"})
+    void replacedApplicationStaysHaltedAfterATopicIsLost(String lostSuffixes, int laterCount) throws IOException {
+        String id = "lost" + laterCount + "." + lostSuffixes.replaceAll("[ -]", ".");
         try (var source = new MigratingApplication(cluster, directory, id, id, 1);
                 var target = new MigratingApplication(cluster, directory, id + "-next", id, 1)) {
             source.startWorker();
@@ -283,22 +284,19 @@ class RestoreHistoryIT {
             assertThat(source.readResults(1)).hasSize(1);
             source.stopWorker();
             ExportedState backup = source.exportState();
+            if (laterCount > 0) {
+                source.startWorker();
+                source.sendPayment(0, "m", "later", 1);
+                assertThat(source.readResults(2)).hasSize(2);
+                source.stopWorker();
+            }
             target.importFiles(backup.listFiles("")).requireExitCode(0);
             target.cutOver(backup).requireExitCode(0);
             source.sendPayment(0, "m", "b", 10);
-            assertThat(source.readResults(2)).hasSize(2);
+            assertThat(source.readResults(2 + 2 * laterCount)).hasSize(2 + 2 * laterCount);
             target.stopWorker();
             List<String> suffixes = List.of(lostSuffixes.split(" "));
-            for (String suffix : suffixes) {
-                ClusterAdmin.getResult(cluster.getAdmin()
-                        .deleteTopics(List.of(id + "-" + suffix))
-                        .all());
-                ClusterAdmin.createTopic(
-                        cluster.getAdmin(),
-                        id + "-" + suffix,
-                        1,
-                        suffix.equals("input") ? Map.of() : Map.of("cleanup.policy", "compact"));
-            }
+            suffixes.forEach(suffix -> recreateTopic(id + "-" + suffix));
 
             if (!suffixes.contains("control")) {
                 source.runRecover("repin");
@@ -310,6 +308,58 @@ class RestoreHistoryIT {
             target.runRecover("repin");
             target.runRecover("resume");
         }
+    }
+
+    @Test
+    @KnownBug("exit code")
+    void applicationThatRanAfterItsBackupStaysHaltedWithoutBothControlTopics() throws IOException {
+        replacedApplicationStaysHaltedAfterATopicIsLost("control next-control", 1);
+    }
+
+    @Test
+    void restoreIntoAnotherOutputIsNoSuccessorAfterALostControlTopic() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "rehearsed", "rehearsed", 1);
+                var target = new MigratingApplication(cluster, directory, "rehearsing", "rehearsed", 1)) {
+            source.startWorker();
+            target.startWorker("--await-cutover");
+            source.sendPayment(0, "m", "a", 100);
+            assertThat(source.readResults(1)).hasSize(1);
+            source.stopWorker();
+            ExportedState backup = source.exportState();
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            target.cutOver(backup).requireExitCode(0);
+            recreateTopic("rehearsed-control");
+
+            assertThat(source.getJob().runCommand("recover", "repin").requireExitCode(0))
+                    .contains("pin the current");
+        }
+    }
+
+    @Test
+    void retiredApplicationOfAFormerInputIsNoSuccessor() throws IOException {
+        try (var retired = new MigratingApplication(cluster, directory, "retired", "retired", 1);
+                var current = new MigratingApplication(cluster, directory, "unretired", "retired", 1)) {
+            retired.startWorker();
+            retired.sendPayment(0, "m", "a", 100);
+            assertThat(retired.readResults(1)).hasSize(1);
+            retired.stopWorker();
+            recreateTopic("retired-input");
+            current.startWorker("--output=retired-output");
+            current.sendPayment(0, "m", "b", 10);
+            assertThat(retired.readResults(2)).hasSize(2);
+
+            assertThat(current.getJob().runCommand("recover").requireExitCode(0))
+                    .doesNotContain("has replaced");
+        }
+    }
+
+    private static void recreateTopic(String topic) {
+        ClusterAdmin.getResult(cluster.getAdmin().deleteTopics(List.of(topic)).all());
+        ClusterAdmin.createTopic(
+                cluster.getAdmin(),
+                topic,
+                1,
+                topic.endsWith("-input") ? Map.of() : Map.of("cleanup.policy", "compact"));
     }
 
     private static void restartBroker(LocalCluster own, List<List<String>> commandsWhileStopped) {
