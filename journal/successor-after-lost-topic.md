@@ -4,10 +4,14 @@
 
 | Loss | Cause | Fix |
 | --- | --- | --- |
-| The input | After one `repin`, the applications had different topic IDs | Inputs are compared by name |
+| The input | After one `repin`, the applications had different topic IDs | A recorded successor's input is compared by name |
 | The successor's control topic | It counted as reset | Its import topic, which `reset` deletes first, shows that it exists |
-| The replaced application's control topic | The halts were lost with it, and only `resume` checked | `repin` checks too. Without a control topic the changelogs decide: a successor's tasks have taken over at the other application's positions |
+| The replaced application's control topic | The halts were lost with it, and only `resume` checked | `repin` checks too. The cut-over lists its predecessors in the new application's control topic. Without that record the changelogs decide: a successor's tasks have taken over at the other application's positions |
 
-**Test.** `RestoreHistoryIT#replacedApplicationStaysHaltedAfterATopicIsLost`, also with both control topics lost.
+**First attempt.** It compared every input by name, and relied on the changelogs alone. A second tester showed that a retired application and a restore into another output then counted as successors, and that an application which had run after its backup had none.
+
+**Open.** That last case remains if the new application has no record either. Accepting any position up to the other application's would refuse unrelated applications on the same input. Storing the predecessors in the tasks' state was not tried.
+
+**Tests.** `RestoreHistoryIT`: `replacedApplicationStaysHaltedAfterATopicIsLost` and the three tests after it.
 
 **Cost.** Such a `repin` reads the last commits of the other payments applications.
