@@ -503,6 +503,16 @@ final class Cutover {
     /** Replays up to {@code offsets}, and throws if a task of {@code compared} differs from its results in {@code scan}. */
     private void compareReplay(ResultScan scan, List<SnapshotPosition> compared, long[] offsets, ReplayCheck replay)
             throws IOException, InterruptedException {
+        for (SnapshotPosition position : compared) {
+            int task = position.partition();
+            if (scan.mayHaveLostPayments(task) && !options.acceptsDifferentResults()) {
+                throw new IllegalStateException("In task " + task + ", the output ends with results from offset "
+                        + scan.getEndOffsets()[task]
+                        + " on whose payments the input lacks. They are another application's,"
+                        + " or the input has lost payments, which the restored totals would lack. To continue at that offset, pass "
+                        + ACCEPT_DIFFERENT_RESULTS);
+            }
+        }
         waitForReplay(offsets, replay);
         List<InputProgress> progress = tasks.readProgress();
         for (SnapshotPosition position : compared) {

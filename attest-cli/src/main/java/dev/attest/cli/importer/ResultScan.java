@@ -2,46 +2,50 @@ package dev.attest.cli.importer;
 
 import dev.attest.execution.ReplayDigest;
 import dev.attest.log.OffsetRange;
-import dev.attest.payments.PaymentResults;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.record.TimestampType;
 
 /** The digests of the results that an application has committed since a snapshot, and the input offsets after them. */
 final class ResultScan {
     private static final long MIN_CHUNK_OFFSETS = 1 << 10;
     private static final long MAX_CHUNK_OFFSETS = 1 << 17;
-
-    private record Result(int task, long inputOffset, long outputOffset, ReplayDigest.ResultHash hash) {}
+    private static final long MAX_INPUT_READ_OFFSETS = 1 << 13;
 
     /** One task's results in one output partition. Of two results of an input record, the later one counts. */
     private static final class TaskResults {
-        final Result last;
+        final ScannedResult last;
+        ScannedResult first;
         ReplayDigest digest = ReplayDigest.EMPTY;
         long minInputOffset = Long.MAX_VALUE;
+        boolean isOrdered = true;
 
-        TaskResults(Result last) {
+        TaskResults(ScannedResult last) {
             this.last = last;
+            first = last;
         }
 
-        void addEarlierResult(Result result, long startOffset) {
+        void addEarlierResult(ScannedResult result, long startOffset) {
             if (result.inputOffset() < minInputOffset && result.inputOffset() >= startOffset) {
                 digest = digest.addResult(result.inputOffset(), result.hash());
+            }
+            if (minInputOffset > startOffset) {
+                first = result;
+                isOrdered &= result.inputOffset() < minInputOffset;
             }
             minInputOffset = Math.min(minInputOffset, result.inputOffset());
         }
@@ -49,16 +53,19 @@ final class ResultScan {
 
     private final RangeReader reader;
     private final InputOffsets input;
+    private final long[] inputStarts;
     private final long[] inputEnds;
     private final Map<Integer, SnapshotPosition> positions;
     private final long[] groupOffsets;
     private final long[] endOffsets;
     private final Map<Integer, ReplayDigest> digests = new HashMap<>();
+    private final Set<Integer> tasksWithLaterResults = new HashSet<>();
 
     /** It covers only the tasks of {@code positions}. The application has committed at least {@code groupOffsets}. */
     ResultScan(RangeReader reader, InputOffsets input, List<SnapshotPosition> positions, long[] groupOffsets) {
         this.reader = reader;
         this.input = input;
+        inputStarts = input.fetchOffsets(OffsetSpec.earliest());
         inputEnds = input.fetchOffsets(OffsetSpec.latest());
         this.positions =
                 positions.stream().collect(Collectors.toMap(SnapshotPosition::partition, position -> position));
@@ -73,6 +80,11 @@ final class ResultScan {
 
     ReplayDigest getDigest(int task) {
         return digests.getOrDefault(task, ReplayDigest.EMPTY);
+    }
+
+    /** Returns whether results without a payment continue the offsets of {@code task}, as after a lost end of the input. */
+    boolean mayHaveLostPayments(int task) {
+        return tasksWithLaterResults.contains(task);
     }
 
     /** Call it after the fence of the application. */
@@ -100,7 +112,8 @@ final class ResultScan {
         return resultCount == paymentCount.sum();
     }
 
-    private void scanResults(String topic, Predicate<Result> filter) throws ExecutionException, InterruptedException {
+    private void scanResults(String topic, Predicate<ScannedResult> filter)
+            throws ExecutionException, InterruptedException {
         List<OffsetRange> ranges = reader.fetchRanges(topic);
         if (ranges.isEmpty()) {
             return;
@@ -115,14 +128,56 @@ final class ResultScan {
         long[] timeOffsets = output.fetchOffsets(OffsetSpec.forTimestamp(startTimeMs));
         for (TopicPartition partition : output.listPartitions()) {
             int index = partition.partition();
-            scanPartition(
-                            partition,
-                            new OffsetRange(ranges.get(index).start(), ends[index]),
-                            timeOffsets[index],
-                            ends.length == inputEnds.length,
-                            filter)
-                    .values()
-                    .forEach(results -> addResults(partition, results));
+            OffsetRange range = new OffsetRange(ranges.get(index).start(), ends[index]);
+            boolean isCopartitioned = ends.length == inputEnds.length;
+            Map<Integer, TaskResults> tasks = scanPartition(
+                    partition, range, timeOffsets[index], isCopartitioned, filter, results -> result -> true);
+            if (!tasks.values().stream().allMatch(this::hasSingleSource)) {
+                tasks = scanPartition(
+                        partition, range, timeOffsets[index], isCopartitioned, filter, this::matchPayments);
+            }
+            tasks.values().forEach(this::addResults);
+        }
+    }
+
+    /** The output can also hold the results of a former input topic or of another application. */
+    private boolean hasSingleSource(TaskResults results) {
+        List<ScannedResult> bounds = List.of(results.first, results.last);
+        return results.isOrdered && bounds.stream().allMatch(matchPayments(bounds));
+    }
+
+    /** Reads the input, and returns the test of whether one of {@code results} belongs to it. */
+    private Predicate<ScannedResult> matchPayments(Collection<ScannedResult> results) {
+        Set<ScannedResult> matches = new HashSet<>();
+        results.stream()
+                .filter(result -> positions.containsKey(result.task())
+                        && result.inputOffset() >= inputStarts[result.task()]
+                        && result.inputOffset() < inputEnds[result.task()])
+                .collect(Collectors.groupingBy(
+                        ScannedResult::task,
+                        Collectors.groupingBy(ScannedResult::inputOffset, TreeMap::new, Collectors.toList())))
+                .forEach((task, resultsByOffset) -> collectMatches(task, resultsByOffset, matches));
+        return result -> !positions.containsKey(result.task())
+                || matches.contains(result)
+                // Retention can have deleted a payment after its replay.
+                || (result.inputOffset() >= getStartOffset(result.task())
+                        && result.inputOffset() < Math.min(inputStarts[result.task()], groupOffsets[result.task()]));
+    }
+
+    private void collectMatches(
+            int task, NavigableMap<Long, List<ScannedResult>> resultsByOffset, Set<ScannedResult> matches) {
+        TopicPartition partition = new TopicPartition(input.description().name(), task);
+        for (Long startOffset = resultsByOffset.firstKey(); startOffset != null; ) {
+            long lastOffset = resultsByOffset
+                    .headMap(startOffset + MAX_INPUT_READ_OFFSETS)
+                    .lastKey();
+            reader.readRange(
+                    partition,
+                    new OffsetRange(startOffset, lastOffset + 1),
+                    payment -> resultsByOffset.getOrDefault(payment.offset(), List.of()).stream()
+                            .filter(result -> result.isResultOf(payment))
+                            .forEach(matches::add));
+            startOffset = resultsByOffset.higherKey(lastOffset);
         }
     }
 
@@ -135,18 +190,28 @@ final class ResultScan {
             OffsetRange range,
             long timeOffset,
             boolean isCopartitioned,
-            Predicate<Result> filter) {
+            Predicate<ScannedResult> filter,
+            Function<Collection<ScannedResult>, Predicate<ScannedResult>> matcher) {
         Map<Integer, TaskResults> tasks = new HashMap<>();
+        Map<Integer, Long> minForeignOffsets = new HashMap<>();
         long endOffset = range.end();
         for (long span = MIN_CHUNK_OFFSETS; endOffset > range.start(); span = Math.min(2 * span, MAX_CHUNK_OFFSETS)) {
             OffsetRange chunk = new OffsetRange(Math.max(range.start(), endOffset - span), endOffset);
-            Deque<Result> results = new ArrayDeque<>();
+            Deque<ScannedResult> results = new ArrayDeque<>();
             reader.readRange(
                     partition,
                     chunk,
-                    record -> parseResult(record).filter(filter).ifPresent(results::push));
-            results.forEach(result -> tasks.computeIfAbsent(result.task(), task -> new TaskResults(result))
-                    .addEarlierResult(result, getStartOffset(result.task())));
+                    record -> ScannedResult.parseRecord(record).filter(filter).ifPresent(results::push));
+            Predicate<ScannedResult> hasPayment = matcher.apply(results);
+            for (ScannedResult result : results) {
+                TaskResults later = tasks.get(result.task());
+                if (hasPayment.test(result)) {
+                    tasks.computeIfAbsent(result.task(), task -> new TaskResults(result))
+                            .addEarlierResult(result, getStartOffset(result.task()));
+                } else if (later == null) {
+                    minForeignOffsets.merge(result.task(), result.inputOffset(), Math::min);
+                }
+            }
             endOffset = chunk.start();
             boolean isExclusive = isCopartitioned && tasks.keySet().equals(Set.of(partition.partition()));
             if ((isExclusive || endOffset <= timeOffset)
@@ -156,6 +221,11 @@ final class ResultScan {
                 break;
             }
         }
+        tasks.forEach((task, results) -> {
+            if (minForeignOffsets.getOrDefault(task, 0L) > results.last.inputOffset()) {
+                tasksWithLaterResults.add(task);
+            }
+        });
         return tasks;
     }
 
@@ -164,11 +234,10 @@ final class ResultScan {
         return position == null ? Long.MAX_VALUE : position.nextOffset();
     }
 
-    private void addResults(TopicPartition partition, TaskResults results) {
-        Result last = results.last;
+    private void addResults(TaskResults results) {
+        ScannedResult last = results.last;
         int task = last.task();
-        if (!positions.containsKey(task)
-                || (last.inputOffset() >= groupOffsets[task] && !hasInputOf(partition, last))) {
+        if (!positions.containsKey(task)) {
             return;
         }
         endOffsets[task] = Math.max(endOffsets[task], last.inputOffset() + 1);
@@ -179,47 +248,5 @@ final class ResultScan {
                         first.count() + second.count(),
                         first.decisions() + second.decisions(),
                         first.values() + second.values()));
-    }
-
-    /** The output can also hold the results of a former input topic. */
-    private boolean hasInputOf(TopicPartition partition, Result last) {
-        return last.inputOffset() < inputEnds[last.task()]
-                && reader.hasRecord(
-                        partition,
-                        new OffsetRange(last.outputOffset(), last.outputOffset() + 1),
-                        result -> reader.hasRecord(
-                                new TopicPartition(input.description().name(), last.task()),
-                                new OffsetRange(last.inputOffset(), last.inputOffset() + 1),
-                                payment -> isResultOf(result, payment)));
-    }
-
-    /** A rejection has no payment ID, and can lack the key or the timestamp. */
-    private static boolean isResultOf(ConsumerRecord<byte[], byte[]> result, ConsumerRecord<byte[], byte[]> payment) {
-        Matcher fields = matchFields(result).orElseThrow();
-        String id = fields.group("id");
-        boolean hasInputTimestamp = result.timestampType() == TimestampType.CREATE_TIME
-                && payment.timestamp() >= 0
-                && fields.group("removed") == null;
-        return (!hasInputTimestamp || payment.timestamp() == result.timestamp())
-                && (Arrays.equals(payment.key(), result.key()) || Arrays.equals(result.key(), new byte[0]))
-                && (id == null
-                        || (payment.value() != null && id.equals(PaymentResults.parsePaymentId(payment.value()))));
-    }
-
-    private static Optional<Result> parseResult(ConsumerRecord<byte[], byte[]> record) {
-        return matchFields(record)
-                .map(fields -> new Result(
-                        Integer.parseInt(fields.group("partition")),
-                        Long.parseLong(fields.group("offset")),
-                        record.offset(),
-                        ReplayDigest.ResultHash.fromResult(
-                                PaymentResults.extractDecision(record.value()),
-                                PaymentResults.extractTotal(record.value()))));
-    }
-
-    private static Optional<Matcher> matchFields(ConsumerRecord<byte[], byte[]> record) {
-        return Optional.ofNullable(record.value())
-                .map(value -> PaymentResults.RESULT_PATTERN.matcher(new String(value, StandardCharsets.UTF_8)))
-                .filter(Matcher::matches);
     }
 }
