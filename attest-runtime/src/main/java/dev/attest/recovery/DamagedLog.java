@@ -117,6 +117,14 @@ public final class DamagedLog implements AutoCloseable {
         return later;
     }
 
+    /** Returns the consumer group's offset in {@code input} if Kafka has deleted records before it, or else null. */
+    @Nullable
+    Long findPublishedOffsetAfterDeletion(TopicPartition input) {
+        Long offset = findLaterPublishedOffsets(input.partition(), InputProgress.INITIAL)
+                .get(input.topic());
+        return offset != null && InputProbe.getOffsets(this, input).start() > 0 ? offset : null;
+    }
+
     public Topics getTopics() {
         return topics;
     }

@@ -60,6 +60,8 @@ final class PositionPlan {
         boolean isFormer = FormerPositions.isFormer(position);
         if (FormerPositions.isUndecided(position)) {
             checkImportOffset(input, target.offset(), keepsOffsets);
+        } else if (isFormer) {
+            requireRetainedImports(input);
         }
         boolean needsAlignment = isUncertain || (!isFormer && hasLostResults(input, position, target));
         TaskResults task = isFormer || needsAlignment ? findResults() : null;
@@ -101,6 +103,19 @@ final class PositionPlan {
             requireFirstUnread(input, target.offset());
         }
         progress = InputMoves.movePosition(progress, input, target, keepsOffsets, policy);
+    }
+
+    /** A state from before the recreation of the import topic has none of its rows, and no result shows that. */
+    private void requireRetainedImports(TopicPartition input) {
+        LostImports imports = policy.mayRepeat() || policy.maySkip() ? null : LostImports.forTask(log, partition);
+        Long offset = imports != null && imports.partition().equals(input)
+                ? log.findPublishedOffsetAfterDeletion(input)
+                : null;
+        if (offset != null) {
+            throw createRefusal("it had processed the recreated " + input + " up to offset " + offset
+                    + ", and Kafka has deleted records before that offset. Reseed from a disk that has those imports,"
+                    + " or pass --repeat-results and import the rows again");
+        }
     }
 
     /** Returns whether {@code input} has lost its records from {@code target} on, and the output the results of earlier ones. */

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -215,9 +216,20 @@ public final class Reseed {
         StateOrder.Order order = states == null ? StateOrder.Order.LATER : states.compareStates();
         Map<String, Long> published = log.findLaterPublishedOffsets(partition, disk);
         // Kafka deletes a group's offsets with their topic, so they are not those of a former position.
+        // Such an offset excludes the disk only if the task cannot read the records before it again.
         disk.positions().forEach((topic, position) -> {
-            if (FormerPositions.isFormer(position) && !FormerPositions.isUndecided(position)) {
-                published.remove(topic);
+            if (FormerPositions.isFormer(position)
+                    && !FormerPositions.isUndecided(position)
+                    && log.getDescription().topics().containsKey(topic)) {
+                TopicPartition current = new TopicPartition(topic, partition);
+                Long offset = log.findPublishedOffsetAfterDeletion(current);
+                if (offset != null) {
+                    published.put(topic, offset);
+                } else if (published.containsKey(topic)
+                        && published.get(topic)
+                                <= InputProbe.getOffsets(log, current).end()) {
+                    published.remove(topic);
+                }
             }
         });
         String input = "the disk's input " + DamagedLog.formatPositions(disk);

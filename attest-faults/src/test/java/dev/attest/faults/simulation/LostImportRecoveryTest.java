@@ -227,11 +227,68 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
         assertNextTotal(1_100);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void groupOffsetAfterDeletedImportsExcludesADiskOfTheFormerTopic(int formerImportCount) {
+        RecoverProcess process = publishOffsetOfRecreatedTopic(formerImportCount);
+        environment.getPartition(getImportTopic(), 0).deleteBefore(1);
+
+        process.runAction(RecoveryTestBase::reseedTask);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("Reseed them first");
+    }
+
+    @Test
+    void groupOffsetAfterALostTailExcludesADiskOfTheFormerTopic() {
+        RecoverProcess process = publishOffsetOfRecreatedTopic(1);
+        environment.getPartition(getImportTopic(), 0).loseTail(1);
+
+        process.runAction(RecoveryTestBase::reseedTask);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("Reseed them first");
+    }
+
+    @Test
+    void resumeSkipsDeletedImportsOfTheRecreatedTopicOnlyWithRepeatResults() {
+        RecoverProcess process = publishOffsetOfRecreatedTopic(1);
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        environment.getPartition(getImportTopic(), 0).deleteBefore(2);
+
+        assertThatThrownBy(() -> process.runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContaining("up to offset 2, and Kafka has deleted");
+
+        assertThat(createProcessWithImportOffset(2).runAction(log -> Resume.clearHalts(log, PARTITIONS, REPEAT)))
+                .isTrue();
+        importTotal(1_000);
+        runWorker();
+        assertNextTotal(1_100);
+    }
+
+    private RecoverProcess publishOffsetOfRecreatedTopic(int formerImportCount) {
+        for (int index = 0; index < formerImportCount; index++) {
+            importId("former-" + index, streamTimeMs);
+        }
+        runWorker();
+        recreateChangelogAndImportTopic();
+        importId("first", streamTimeMs);
+        importId("second", streamTimeMs);
+        return createProcessWithImportOffset(2);
+    }
+
+    private RecoverProcess createProcessWithImportOffset(long publishedOffset) {
+        RecoverProcess process = new RecoverProcess(environment, fleet, history, machine.getDisk());
+        process.setPublishedOffsets(Map.of(new TopicPartition(getImportTopic(), 0), publishedOffset));
+        return process;
+    }
+
     @Test
     void groupOffsetOfTheRecreatedTopicDoesNotExcludeADisk() {
         importTotal(1_000);
         runWorker();
         recreateChangelogAndImportTopic();
+        importId("first", streamTimeMs);
+        importId("second", streamTimeMs);
         RecoverProcess process = new RecoverProcess(environment, fleet, history, machine.getDisk());
         process.setPublishedOffsets(Map.of(new TopicPartition(getImportTopic(), 0), 2L));
 
