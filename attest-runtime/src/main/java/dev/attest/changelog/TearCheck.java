@@ -30,7 +30,7 @@ public final class TearCheck {
     private record Candidate(
             TransactionId id, BatchHeader firstBatch, Supplier<List<ConsumerRecord<byte[], byte[]>>> lastBatch) {}
 
-    private record Decision(TransactionId transaction, BatchHeader firstMarker) {
+    private record Decision(TransactionId transaction, long firstOffset, BatchHeader firstMarker) {
         /** The abort of the producer's next transaction has a higher producer epoch than {@code firstMarker}. */
         boolean isContradictedBy(BatchHeader marker) {
             return marker.producerEpoch() == firstMarker.producerEpoch()
@@ -48,7 +48,7 @@ public final class TearCheck {
     /** The transactions that can be torn, by their first offset. */
     private final NavigableMap<Long, TransactionId> suspects = new TreeMap<>();
 
-    /** The last suspect of each producer ID since the last barrier. That barrier's writer has checked the earlier ones. */
+    /** The last decision of each producer ID since the last barrier. That barrier's writer has checked the earlier ones. */
     private final Map<Long, Decision> decisionsByProducerId = new HashMap<>();
 
     /** The suspects for which the changelog has a commit marker and an abort marker. */
@@ -143,6 +143,8 @@ public final class TearCheck {
             Decision decision = decisionsByProducerId.get(batch.producerId());
             if (decision != null && decision.isContradictedBy(batch)) {
                 conflicts.add(decision.transaction());
+                // A power loss can remove a decision that the first coordinator had replicated.
+                suspects.put(decision.firstOffset(), decision.transaction());
             }
         } else if (batch.kind() == BatchHeader.Kind.PLAIN) {
             decisionsByProducerId.clear();
@@ -178,7 +180,14 @@ public final class TearCheck {
                         && (marker.coordinatorEpoch() != index.coordinatorEpoch()
                                 || marker.producerEpoch() != candidate.id().producerEpoch() + 1))) {
             suspects.put(firstOffset, candidate.id());
-            decisionsByProducerId.put(marker.producerId(), new Decision(candidate.id(), marker));
+        }
+        if (isUnindexedCommit || index != null) {
+            decisionsByProducerId.put(marker.producerId(), new Decision(candidate.id(), firstOffset, marker));
+        } else {
+            // A repeated repair of this marker has the producer epoch of the previous transaction's marker.
+            decisionsByProducerId.computeIfPresent(
+                    marker.producerId(),
+                    (id, previous) -> suspects.containsKey(previous.firstOffset()) ? previous : null);
         }
     }
 

@@ -78,6 +78,31 @@ class TornTransactionTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void abortAfterALostOutputMarkerAndDecisionIsRepaired() {
+        stopWorkerAfterCommit();
+        getOutput().loseLastMarkerAndDecision();
+
+        restartWorker();
+
+        assertOneResultPerInput();
+    }
+
+    @Test
+    @KnownBug("running copies behind the open transaction")
+    void lostOutputMarkerOfACompletedTransactionIsDetected() {
+        stopWorkerAfterCommit();
+        getOutput().loseLastMarker();
+
+        restartWorker();
+
+        if (!listResults(0).equals(listInputs(0))) {
+            assertThat(fleet.countCopies(0, PhaseName.RUNNING))
+                    .as("running copies behind the open transaction")
+                    .isZero();
+        }
+    }
+
+    @Test
     void deletedMarkerHaltsNothing() {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(true, partition -> false);
@@ -359,6 +384,17 @@ class TornTransactionTest extends LoadedFleetTestBase {
         });
         assertThat(scheduler.runUntil(isDecided::get, RECOVERY_DURATION_MS)).isTrue();
         producer.stop();
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+    }
+
+    private void stopWorkerAfterCommit() {
+        startWorkers(1, 0, taskCount, 10_000);
+        producer.stop();
+        runFor(2_000);
+        producer.appendToAll();
+        runFor(2_000);
         fleet.machines().get(0).setEnabled(false);
         fleet.crashAll(false);
         runFor(1_000);

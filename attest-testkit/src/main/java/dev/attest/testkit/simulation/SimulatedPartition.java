@@ -127,10 +127,7 @@ public final class SimulatedPartition {
      * @return the equivalent of {@code kafka-transactions abort}
      */
     public Runnable loseLastMarker() {
-        Entry marker = entries.stream()
-                .filter(this::isFirstMarker)
-                .reduce((first, second) -> second)
-                .orElseThrow();
+        Entry marker = findLastMarker();
         SimulatedTransaction transaction = Objects.requireNonNull(marker.transaction());
         loseTail(marker.offset());
         lostMarkers.remove(transaction);
@@ -141,6 +138,22 @@ public final class SimulatedPartition {
             transaction.abortPartition(name);
             appendMarker(transaction);
         };
+    }
+
+    /** Like {@link #loseLastMarker}, but the coordinator also loses its commit decision, and aborts the transaction. */
+    public void loseLastMarkerAndDecision() {
+        SimulatedTransaction transaction =
+                Objects.requireNonNull(findLastMarker().transaction());
+        loseLastMarker();
+        transaction.abortAfterLostDecision(name);
+        appendMarker(transaction);
+    }
+
+    private Entry findLastMarker() {
+        return entries.stream()
+                .filter(this::isFirstMarker)
+                .reduce((first, second) -> second)
+                .orElseThrow();
     }
 
     /**

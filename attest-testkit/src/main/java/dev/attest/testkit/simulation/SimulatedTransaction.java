@@ -104,6 +104,12 @@ public final class SimulatedTransaction {
         coordinatorEpoch = -1;
     }
 
+    /** Aborts the committed records in {@code unmarked}, and appends a second marker to each other partition. */
+    void abortAfterLostDecision(TopicPartition unmarked) {
+        committedPartitions.remove(unmarked);
+        committedPartitions.forEach(partition -> cluster.getPartition(partition).appendSecondMarker(this));
+    }
+
     void abortAfterDelayedMarker(Predicate<TopicPartition> hasMarker) {
         hasDelayedMarker = true;
         decide(hasMarker.negate());
