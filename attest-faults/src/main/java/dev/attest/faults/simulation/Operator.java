@@ -17,10 +17,12 @@ import dev.attest.recovery.SetAside;
 import dev.attest.store.CommitPoint;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
@@ -108,13 +110,24 @@ record Operator(Environment environment, Fleet fleet, History history) {
     }
 
     private void runCommand(Action action, StateDisk disk) {
+        Set<String> repairMessages = new HashSet<>();
         while (true) {
             environment.recorder().note("recover: " + action, "");
             RecoverProcess process = new RecoverProcess(environment, fleet, history, disk);
             if (environment.scheduler().drawChance(0.6)) {
                 process.scheduleCrash();
             }
-            boolean isComplete = process.runAction(log -> callAction(action, log));
+            boolean isComplete;
+            try {
+                isComplete = process.runAction(log -> callAction(action, log));
+            } catch (IllegalStateException e) {
+                // The message names the task, so each task permits one repetition.
+                String message = String.valueOf(e.getMessage());
+                if (!message.startsWith("the action was planned before the repair") || !repairMessages.add(message)) {
+                    throw e;
+                }
+                continue;
+            }
             if (environment.scheduler().drawChance(0.5)) {
                 disk.device().losePower();
             }
