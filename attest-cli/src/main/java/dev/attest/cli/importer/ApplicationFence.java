@@ -71,7 +71,7 @@ public final class ApplicationFence {
                 }
             }
             // Claims can have been lost with the control topic.
-            ClusterAdmin.getResult(admin.listTransactions().all())
+            ClusterAdmin.listAllTransactions(admin)
                     .forEach(listing ->
                             topics.findSessionId(listing.transactionalId()).ifPresent(sessionIds::add));
             waitForAll("the fence of a session", sessionIds.stream().map(log::fence));

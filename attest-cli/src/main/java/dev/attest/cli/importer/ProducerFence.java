@@ -133,9 +133,7 @@ final class ProducerFence {
         List<String> groupIds = ClusterAdmin.getResult(admin.listGroups().valid()).stream()
                 .map(GroupListing::groupId)
                 .toList();
-        List<TransactionListing> listings = ClusterAdmin.getResult(
-                        admin.listTransactions().all())
-                .stream()
+        List<TransactionListing> listings = ClusterAdmin.listAllTransactions(admin).stream()
                 .filter(listing -> !isSession(listing.transactionalId(), topics))
                 .toList();
         Predicate<TransactionListing> isOld = listing -> groupProducerIds.contains(listing.producerId())

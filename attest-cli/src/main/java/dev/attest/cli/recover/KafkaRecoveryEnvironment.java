@@ -139,9 +139,11 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
 
     @Override
     public List<String> listTransactionalIds() {
-        return callAdmin(admin -> admin.listTransactions().all()).stream()
-                .map(listing -> listing.transactionalId())
-                .toList();
+        try (Admin admin = Admin.create(connection.getClientProperties(KafkaScope.ADMIN))) {
+            return ClusterAdmin.listAllTransactions(admin).stream()
+                    .map(listing -> listing.transactionalId())
+                    .toList();
+        }
     }
 
     @Override

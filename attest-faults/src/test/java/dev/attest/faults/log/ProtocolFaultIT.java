@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.attest.config.AttestConfig;
 import dev.attest.faults.log.VirtualCluster.Treatment;
 import dev.attest.harness.cluster.BrokerOptions;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
@@ -33,6 +34,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -216,6 +219,27 @@ class ProtocolFaultIT {
             cluster.treatments = api -> Treatment.NONE;
             producer.commitTransaction();
             await().atMost(Duration.ofMinutes(1)).until(() -> fixture.waitFor(log.hasWrittenAllMarkers(producerId)));
+        }
+    }
+
+    @Test
+    void listOfTransactionalIdsWaitsForAnOfflineCoordinator() {
+        try (VirtualCluster cluster = createCluster();
+                Admin admin = Admin.create(Map.of("bootstrap.servers", "127.0.0.1:" + cluster.bootstrapPort))) {
+            ClusterAdmin.getResult(
+                    real.getAdmin().fenceProducers(List.of("paused")).all());
+            cluster.isTransactionLogOffline = true;
+            AtomicInteger requestCount = new AtomicInteger();
+            cluster.treatments = api -> {
+                if (requestCount.incrementAndGet() > 30) {
+                    cluster.isTransactionLogOffline = false;
+                }
+                return Treatment.NONE;
+            };
+
+            assertThat(ClusterAdmin.listAllTransactions(admin))
+                    .extracting(TransactionListing::transactionalId)
+                    .contains("paused");
         }
     }
 

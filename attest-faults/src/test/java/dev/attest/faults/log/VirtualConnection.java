@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.DescribeClusterResponse;
 import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
 import org.apache.kafka.common.requests.DescribeTransactionsResponse;
 import org.apache.kafka.common.requests.FetchMetadata;
@@ -204,6 +206,17 @@ final class VirtualConnection {
                         .forEach(data -> data.setLeaderId(view.getLeader(data.partitionIndex()))
                                 .setLeaderEpoch(view.leaderEpoch()));
             }
+        } else if (response instanceof DescribeClusterResponse described) {
+            described.data().setControllerId(view.liveIds().get(0)).brokers().clear();
+            for (int id : view.liveIds()) {
+                described
+                        .data()
+                        .brokers()
+                        .add(new DescribeClusterBroker()
+                                .setBrokerId(id)
+                                .setHost("127.0.0.1")
+                                .setPort(view.ports().get(id)));
+            }
         } else if (response instanceof DescribeTopicPartitionsResponse described) {
             for (var topic : described.data().topics()) {
                 topic.partitions()
@@ -236,6 +249,13 @@ final class VirtualConnection {
         }
         if (cluster.isTransactionLogOffline && response instanceof ListTransactionsResponse listed) {
             listed.data().transactionStates().clear();
+        } else if (cluster.isTransactionLogOffline && response instanceof DescribeTopicPartitionsResponse described) {
+            described
+                    .data()
+                    .topics()
+                    .findAll(Topic.TRANSACTION_STATE_TOPIC_NAME)
+                    .forEach(topic ->
+                            topic.partitions().forEach(data -> data.setLeaderId(MetadataResponse.NO_LEADER_ID)));
         } else if (cluster.isTransactionLogOffline && response instanceof MetadataResponse metadata) {
             metadata.data()
                     .topics()

@@ -14,18 +14,21 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking administrative calls that also wait until their effect is visible. */
 public final class ClusterAdmin {
+    private static final String TRANSACTION_LOG = "__transaction_state";
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -87,6 +90,33 @@ public final class ClusterAdmin {
     private static List<TopicPartitionInfo> listPartitions(Admin admin, String topic) {
         return getResult(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
                 .partitions();
+    }
+
+    /** Lists the transactional IDs once every coordinator answers. Kafka omits those of an offline one without an error. */
+    public static List<TransactionListing> listAllTransactions(Admin admin) {
+        List<TransactionListing> listings = new ArrayList<>();
+        waitUntil("a leader for each partition of " + TRANSACTION_LOG, () -> {
+            List<Integer> leaderIds = listCoordinatorIds(admin);
+            if (leaderIds.contains(Node.noNode().id())) {
+                return false;
+            }
+            listings.clear();
+            listings.addAll(getResult(admin.listTransactions().all()));
+            return leaderIds.equals(listCoordinatorIds(admin));
+        });
+        return listings;
+    }
+
+    /** Returns none before the cluster's first transaction, and without the ACL that workers have on the topic. */
+    private static List<Integer> listCoordinatorIds(Admin admin) {
+        try {
+            return listPartitions(admin, TRANSACTION_LOG).stream()
+                    .map(partition -> Objects.requireNonNullElse(partition.leader(), Node.noNode())
+                            .id())
+                    .toList();
+        } catch (UnknownTopicOrPartitionException | TopicAuthorizationException e) {
+            return List.of();
+        }
     }
 
     /** Polls {@code condition}, treating a retriable Kafka error as false. */
