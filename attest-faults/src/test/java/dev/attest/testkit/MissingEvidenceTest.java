@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
+import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
@@ -32,6 +33,8 @@ import dev.attest.testkit.simulation.SimulatedPartition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -267,6 +270,110 @@ class MissingEvidenceTest {
             }
             task.getOutput(OUTPUT).emit("key", record.getValue());
         };
+    }
+
+    @Test
+    void queryFindsARenewedEntryThatAStageWroteAtLevel3() {
+        assertQueryFindsRenewedEntry();
+    }
+
+    @Test
+    @KnownBug("entry whose renewal waits in the stage")
+    void queryFindsARenewedEntryThatAStageWroteBelowLevel3() {
+        holdLevel();
+        assertQueryFindsRenewedEntry();
+    }
+
+    private void assertQueryFindsRenewedEntry() {
+        var store = KeyValueSpec.of("store", Serdes.String(), Serdes.String()).withTimeToLive(Duration.ofMinutes(10));
+        ApplicationBuilder builder = createBuilder()
+                .addStore(store)
+                .addInput(INPUT, InputMode.MERGED, Processors.forward(ADDED))
+                .addRepartition(ADDED, task -> {
+                    var entries = task.getKeyValueStore(store);
+                    return record -> entries.put("key", "present");
+                });
+        var program = new ApplicationProgram(builder.build(), TestDriver.APPLICATION_ID);
+        int receiver = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), TASK_COUNT);
+        Supplier<String> readEntry = () -> {
+            var result = worker.readCommitted(
+                    receiver,
+                    (reader, commit) -> program.readCommittedState(
+                            reader,
+                            commit,
+                            state ->
+                                    String.valueOf(state.getKeyValueStore(store).get("key"))));
+            assertThat(scheduler.runUntil(result::isDone, 10_000)).isTrue();
+            return result.join();
+        };
+        restartWorker(builder);
+        appendRecord(INPUT, receiver, "key", 0);
+        releaseLevel();
+        assertThat(readEntry.get()).isEqualTo("present");
+        worker.kill();
+        for (int partition = 0; partition < TASK_COUNT; partition++) {
+            appendRecord(INPUT, partition, "key", 8 * MINUTE_MS);
+            appendRecord(INPUT, partition, "key", 16 * MINUTE_MS);
+        }
+        SimulatedPartition lagging = cluster.getPartition(new TopicPartition(INPUT.name(), 1 - receiver));
+        lagging.beginOutage();
+        restartWorker(builder);
+
+        String entryDuringLag = readEntry.get();
+        lagging.endOutage();
+        scheduler.runFor(MINUTE_MS);
+
+        assertThat(readEntry.get()).isEqualTo("present");
+        assertThat(entryDuringLag).as("entry whose renewal waits in the stage").isEqualTo("present");
+    }
+
+    @Test
+    void untimedOutlierThatUsesAStoreMakesNoRecordLateWithoutABacklog() {
+        assertThat(countRecordsAroundOutlier(TestDriver::processInput)).containsExactly("20", "20", "20");
+    }
+
+    @Test
+    @KnownBug("counts of the backlog's windows")
+    void untimedOutlierThatUsesAStoreMakesNoRecordOfABacklogLate() {
+        assertThat(countRecordsAroundOutlier(driver -> {}))
+                .hasSize(3)
+                .as("counts of the backlog's windows")
+                .containsExactly("20", "20", "20");
+    }
+
+    /** The outlier does not reach the stage, so it closes no window. */
+    private static List<String> countRecordsAroundOutlier(Consumer<TestDriver> afterEachSecond) {
+        var outliers = KeyValueSpec.of("outliers", Serdes.String(), Serdes.String());
+        var windows = WindowSpec.tumbling(
+                "counts", Serdes.String(), Serdes.Long(), Duration.ofSeconds(10), Duration.ofSeconds(5));
+        Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+        TestDriver driver = new TestDriver(createBuilder()
+                .addStore(outliers)
+                .addInput(ADDED, InputMode.UNTIMED, Processors.forward(stage))
+                .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
+                    if (record.requireValue().equals("outlier")) {
+                        task.getKeyValueStore(outliers).put(record.requireKey(), record.getValue());
+                    } else {
+                        task.getOutput(stage).emit(record.getKey(), record.getValue());
+                    }
+                })
+                .addRepartition(
+                        stage,
+                        task -> record -> task.getWindowStore(windows)
+                                .update("key", record.getTimestampMs(), () -> 0L, count -> count + 1))
+                .addWindows(
+                        windows,
+                        task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()))
+                .build());
+        for (int second = 0; second < 36; second++) {
+            if (second == 6) {
+                driver.send(INPUT, "key", "outlier", 2 * MINUTE_MS);
+            }
+            driver.send(INPUT, "key", "valid", second * 1_000L + 100);
+            driver.send(ADDED, "key", "valid", second * 1_000L + 200);
+            afterEachSecond.accept(driver);
+        }
+        return driver.readOutput(OUTPUT).stream().map(InputRecord::requireValue).toList();
     }
 
     /** Processes the pending input first. */

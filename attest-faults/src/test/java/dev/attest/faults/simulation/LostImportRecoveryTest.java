@@ -107,6 +107,32 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
     }
 
     @Test
+    @KnownBug("total without the skipped disk's import")
+    void skippedDiskWithTheImportsOfADeletedTopicIsKept() {
+        long outputEndOffset = output.getOffsets().end();
+        importTotal(1_000);
+        runWorker();
+        var offsets = Map.copyOf(environment.cluster().getGroupOffsets());
+        appendPayment("first", 1);
+        runWorker();
+        output.loseTail(outputEndOffset);
+        changelog.loseTail(keptEndOffset);
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().getGroupOffsets().putAll(offsets);
+        recreateTopic(getImportTopic());
+        runAction(Repin::replaceIdentity);
+
+        // The reseed skips the disk, because it is ahead of the results.
+        followRunbook(List.of(machine.getDisk()));
+
+        assertThat(runWorker())
+                .singleElement()
+                .asString()
+                .as("total without the skipped disk's import")
+                .contains("\"total_minor\":1001,");
+    }
+
+    @Test
     void importThatOnlyTheConsumerGroupShowsIsRefused() {
         importTotal(1_000);
         runWorker();

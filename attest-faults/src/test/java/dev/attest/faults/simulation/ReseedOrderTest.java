@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.MoveInput;
@@ -88,6 +89,67 @@ class ReseedOrderTest extends RecoveryTestBase {
         deleteChangelogRecords();
 
         assertRefusalUntilSelection(staleDisk, isNewestFirst);
+    }
+
+    @Test
+    void forksWithEqualProgressAreRefused() {
+        StateDisk staleDisk = commitVersionsToTwoForks();
+        deleteChangelogRecords();
+        runAction(RecoveryTestBase::reseedTask);
+
+        assertThatThrownBy(() -> runAction(staleDisk, RecoveryTestBase::reseedTask))
+                .hasMessageContaining("the newer state");
+    }
+
+    @Test
+    @KnownBug("state after the reseed of both forks")
+    void lostForkDoesNotReplaceTheCurrentOneWithoutTheControlTopic() {
+        StateDisk staleDisk = commitVersionsToTwoForks();
+        recreateTopic(environment.getTopics().getControl().topic());
+        runAction(Repin::replaceIdentity);
+        deleteChangelogRecords();
+
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(staleDisk, RecoveryTestBase::reseedTask);
+
+        assertThat(readLastCommit().progress().attributes())
+                .as("state after the reseed of both forks")
+                .containsEntry(VERSION_ATTRIBUTE, "1");
+    }
+
+    /** Returns the disk of a lost tail, which has the current disk's positions and a higher sequence number. */
+    private StateDisk commitVersionsToTwoForks() {
+        StateDisk parentDisk = machine.getDisk().copy(2);
+        SimulatedPartition output =
+                environment.getPartition(environment.getTopics().outputs().get(0), 0);
+        long outputEnd = output.getOffsets().end();
+        long changelogEnd = getChangelog().getOffsets().end();
+        var offsets = Map.copyOf(environment.cluster().getGroupOffsets());
+        assertThat(countResultsOfOneMoreInput()).isEqualTo(1);
+        stopWorker();
+        for (int index = 0; index < 3; index++) {
+            commitVersion("lost-" + index);
+            applyCommitsToDisk();
+        }
+        StateDisk staleDisk = machine.getDisk().copy(3);
+        CommitHeader stale = readDiskCommit();
+
+        output.loseTail(outputEnd);
+        getChangelog().loseTail(changelogEnd);
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().getGroupOffsets().putAll(offsets);
+        machine.replaceDisk(parentDisk);
+        machine.setEnabled(true);
+        runFor(60_000);
+        stopWorker();
+        commitVersion("1");
+        applyCommitsToDisk();
+
+        CommitHeader current = readDiskCommit();
+        assertThat(current.sequence()).isLessThan(stale.sequence());
+        assertThat(current.claimOffset()).isGreaterThan(stale.claimOffset());
+        assertThat(current.progress().positions()).isEqualTo(stale.progress().positions());
+        return staleDisk;
     }
 
     @Test

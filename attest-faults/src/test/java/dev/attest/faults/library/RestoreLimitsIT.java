@@ -1,0 +1,224 @@
+package dev.attest.faults.library;
+
+import static dev.attest.faults.library.MigratingApplication.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.attest.faults.KnownBug;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Imports and restores that no command refuses before a wrong result. A fix can also be a refusal. */
+class RestoreLimitsIT {
+    private static final String ID_HEADER = "merchant_id,payment_id,timestamp_ms\n";
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = MigratingApplication.startCluster(directory);
+    }
+
+    @Test
+    @KnownBug("total after a late payment to the old input")
+    void paymentToTheOldInputAfterTheCutoverIsCounted() throws IOException {
+        try (var source = createApplication("retired", "retired");
+                var target = createApplication("moved", "moved")) {
+            target.startWorker("--await-cutover");
+            restoreFirstPayment(source, target);
+            source.stopWorker();
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            source.sendPayment(0, "m", "second", 10);
+            target.sendPayment(0, "m", "third", 1);
+
+            assertThat(target.readResults(1).get(0))
+                    .as("total after a late payment to the old input")
+                    .contains("\"total_minor\":111,");
+        }
+    }
+
+    @Test
+    @KnownBug("total after an unread payment on another cluster")
+    void unreadPaymentOnAnotherClusterIsCounted(@TempDir Path otherDirectory) throws IOException {
+        try (var otherCluster = MigratingApplication.startCluster(otherDirectory);
+                var source = new MigratingApplication(otherCluster, otherDirectory, "remote", "remote", 1);
+                var target = createApplication("local", "local")) {
+            target.startWorker("--await-cutover");
+            restoreFirstPayment(source, target);
+            source.stopWorker();
+            source.sendPayment(0, "m", "second", 10);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.sendPayment(0, "m", "third", 1);
+
+            assertThat(target.readResults(1).get(0))
+                    .as("total after an unread payment on another cluster")
+                    .contains("\"total_minor\":111,");
+        }
+    }
+
+    @Test
+    @KnownBug("results of the failed cut-over")
+    void failedComparisonLeavesNoWrongResultInANewOutput() throws IOException {
+        try (var source = createApplication("compared", "compared");
+                var target = createApplication("separate", "compared")) {
+            target.startWorker("--await-cutover");
+            ExportedState backup = restoreFirstPayment(source, target);
+            source.sendPayment(0, "m", "second", 10);
+            assertThat(source.readResults(2).get(1)).contains("accepted");
+            source.waitForPublishedOffset(2);
+            List<Path> ids =
+                    List.of(Files.writeString(directory.resolve("accepted.csv"), ID_HEADER + "m,second," + START_MS));
+            source.importFiles(ids).requireExitCode(0);
+            source.stopWorker();
+            target.importFiles(ids).requireExitCode(0);
+            assertThat(target.cutOver(backup).requireExitCode(1)).contains("another status");
+
+            assertThat(target.readResults(0))
+                    .as("results of the failed cut-over")
+                    .noneMatch(result -> result.contains("duplicate"));
+        }
+    }
+
+    @Test
+    @KnownBug("total after the start of the mirror")
+    void backupOfExportVersion1CountsNoPaymentOfAMirrorTwice(@TempDir Path backup) throws IOException {
+        // The ID of the first payment has expired at laterMs.
+        long laterMs = START_MS + Duration.ofDays(8).toMillis();
+        Files.writeString(
+                backup.resolve("positions.csv"),
+                "partition,next_offset,stream_time_ms,topic_id\n0,2," + laterMs + ",cG7D2RFsQ9-w7UvEg_e5sQ\n");
+        Path ids = Files.writeString(
+                backup.resolve("ids-00000.csv"),
+                "merchant_id,payment_id,timestamp_ms,partition,partition_count,export_version\nm,second," + laterMs
+                        + ",0,1,1\n");
+        Path totals = Files.writeString(
+                backup.resolve("totals-00000.csv"),
+                "merchant_id,currency,total_minor,payment_count,partition,partition_count,export_version\nm,EUR,110,2,0,1,1\n");
+        try (var target = createApplication("mirror", "mirror")) {
+            target.startWorker("--await-cutover");
+            target.sendRecords(List.of(
+                    target.createPayment(0, "m", "first", 100, START_MS),
+                    target.createPayment(0, "m", "second", 10, laterMs),
+                    target.createPayment(0, "m", "third", 1, laterMs)));
+            target.importFiles(List.of(ids, totals)).requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+
+            assertThat(readResultsUntil(target, "third"))
+                    .last()
+                    .asString()
+                    .as("total after the start of the mirror")
+                    .contains("\"total_minor\":111,");
+        }
+    }
+
+    @Test
+    @KnownBug("status of an ID of the failed file")
+    void otherFileAtTheSamePathCompletesNoFailedImport() throws IOException {
+        try (var target = createApplication("parts", "parts")) {
+            target.startWorker("--await-cutover");
+            Path file = directory.resolve("part.csv");
+            Files.writeString(file, ID_HEADER + "m,invalid,yesterday\nm,first," + START_MS);
+            target.importFiles(List.of(file)).requireExitCode(2);
+            Files.writeString(file, ID_HEADER + "other,unrelated," + START_MS);
+            target.importFiles(List.of(file)).requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.sendPayment(0, "m", "first", 100);
+
+            assertThat(target.readResults(1).get(0))
+                    .as("status of an ID of the failed file")
+                    .contains("duplicate");
+        }
+    }
+
+    @Test
+    @KnownBug("results of three payments")
+    void replacedApplicationWithoutItsControlTopicRepeatsNoResultOfAResetSuccessor() throws IOException {
+        try (var source = createApplication("replaced", "replaced");
+                var target = createApplication("removed", "replaced")) {
+            target.startWorker("--await-cutover", "--output=replaced-output");
+            ExportedState backup = restoreFirstPayment(source, target);
+            source.stopWorker();
+            target.cutOver(backup).requireExitCode(0);
+            source.sendPayment(0, "m", "second", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of("replaced-control")).all());
+            ClusterAdmin.createTopic(cluster.getAdmin(), "replaced-control", 1, Map.of("cleanup.policy", "compact"));
+            resetApplication(target);
+            source.runRecover("repin");
+            source.runRecover("resume");
+            source.startWorker();
+            source.sendPayment(0, "m", "third", 1);
+
+            assertThat(readResultsUntil(source, "third"))
+                    .as("results of three payments")
+                    .hasSize(3);
+        }
+    }
+
+    @Test
+    @KnownBug("total with the reset successor's import")
+    void restoreWithTheIdOfAResetSuccessorOmitsNoImport() throws IOException {
+        try (var source = createApplication("origin", "origin");
+                var target = createApplication("reused", "origin")) {
+            target.startWorker("--await-cutover", "--output=origin-output");
+            ExportedState backup = restoreFirstPayment(source, target);
+            source.stopWorker();
+            target.cutOver(backup).requireExitCode(0);
+            target.importTotals("m,EUR,5000,5").requireExitCode(0);
+            resetApplication(target);
+            Files.move(target.getJob().getStateDirectory(0), directory.resolve("former-state"));
+            target.startWorker("--await-cutover", "--output=origin-output");
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            target.cutOver(backup).requireExitCode(0);
+            source.sendPayment(0, "m", "second", 10);
+
+            assertThat(source.readResults(2).get(1))
+                    .as("total with the reset successor's import")
+                    .contains("\"total_minor\":5110,");
+        }
+    }
+
+    private static MigratingApplication createApplication(String id, String inputOwner) {
+        return new MigratingApplication(cluster, directory, id, inputOwner, 1);
+    }
+
+    /** Imports a backup of {@code source} with a total of 100 into {@code target}. */
+    private static ExportedState restoreFirstPayment(MigratingApplication source, MigratingApplication target)
+            throws IOException {
+        source.startWorker();
+        source.sendPayment(0, "m", "first", 100);
+        assertThat(source.readResults(1)).hasSize(1);
+        ExportedState backup = source.exportState();
+        target.importFiles(backup.listFiles("")).requireExitCode(0);
+        return backup;
+    }
+
+    private static List<String> readResultsUntil(MigratingApplication application, String paymentId) {
+        return await().atMost(MigratingApplication.TIMEOUT)
+                .until(
+                        () -> application.readResults(1),
+                        results -> results.stream().anyMatch(result -> result.contains("\"" + paymentId + "\"")));
+    }
+
+    private static void resetApplication(MigratingApplication application) {
+        application.stopWorker();
+        await().atMost(MigratingApplication.TIMEOUT)
+                .untilAsserted(() ->
+                        application.getJob().runCommand("reset", "--execute").requireExitCode(0));
+    }
+}
