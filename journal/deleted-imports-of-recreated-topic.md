@@ -9,3 +9,5 @@
 **Tests.** `LostImportRecoveryTest#groupOffsetAfterDeletedImportsExcludesADiskOfTheFormerTopic`, `#groupOffsetAfterALostTailExcludesADiskOfTheFormerTopic` and `#resumeSkipsDeletedImportsOfTheRecreatedTopicOnlyWithRepeatResults`. `#groupOffsetOfTheRecreatedTopicDoesNotExcludeADisk` now writes the two records that its group offset names.
 
 **Cost.** Without a newer disk, the operator must pass `--repeat-results` and import the rows again.
+
+**Open.** `LostImports` considers only positions in the current import topic. If `reseed` skips the only disk with imports of the former one, for example because it is ahead of the results, `set-aside` moves it. A total is then 1 instead of 1,001: `LostImportRecoveryTest#skippedDiskWithTheImportsOfADeletedTopicIsKept`.

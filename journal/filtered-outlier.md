@@ -12,4 +12,4 @@
 
 **Cost.** In a backlog of several sources, up to one discarded call and one new processor per input and second of timestamps.
 
-**Limit.** A record that uses a store or an output, or leads by at most a second, still delays its successors to its own timestamp. The grace period must cover that lead.
+**Open.** A record that uses a store or an output, or leads by at most a second, still delays its successors to its own timestamp. The grace period must cover that lead. In `MissingEvidenceTest#untimedOutlierThatUsesAStoreMakesNoRecordOfABacklogLate`, windows count 36 of 60 records, and all 60 without the backlog.

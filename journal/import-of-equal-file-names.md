@@ -9,3 +9,5 @@ Found in a model's review of the code. `totals/part-0.csv` cleared the receipt o
 **Test.** `RestoreExactnessIT.fileOfAnotherDirectoryCompletesNoFailedImport` and `ImportIdentityTest`.
 
 **Cost.** A corrected file must keep its path.
+
+**Open.** After a different file at the same path, `cutover` exits with 0, and a retry of the failed file's ID is accepted: `RestoreLimitsIT#otherFileAtTheSamePathCompletesNoFailedImport`.

@@ -7,3 +7,5 @@ An independent tester of the operator's tools restored a backup, imported rows, 
 **Fix.** `Predecessors` adds the recorded successors of every importer, in any output. The refusal names the missing files.
 
 **Test.** `RestoreSuccessionIT#restoreIntoAnotherOutputNeedsTheImportsOfAnEarlierRestore`.
+
+**Open.** `Predecessors` ignores a successor with the new application's own ID. If that successor had imports and was reset, `cutover` exits with 0, and a total is 110 instead of 5,110: `RestoreLimitsIT#restoreWithTheIdOfAResetSuccessorOmitsNoImport`.

@@ -10,4 +10,4 @@
 
 **Cost.** One attribute in the commits of a job with an ordered stage.
 
-**Open.** A store whose last write was below feature level 3 has no known depth, and is read as of depth 0 until its next write. Reading it as of the highest depth showed expired entries of a source's store (`SimulationTest`, seed 138).
+**Open.** A store whose last write was below feature level 3 has no known depth, and is read as of depth 0 until its next write. Reading it as of the highest depth showed expired entries of a source's store (`SimulationTest`, seed 138). `MissingEvidenceTest#queryFindsARenewedEntryThatAStageWroteBelowLevel3` shows the open case.

@@ -7,3 +7,5 @@
 **Fix.** In `StateOrder`, the current changelog follows every other. Within one changelog, the claim offset and the rebuild start must not contradict the sequence number. Otherwise, and for two changelogs in an unknown order, the commands [refuse](reseed-across-topic-ids.md), unless the state digests and the progress are equal.
 
 **Tests.** `ReseedOrderTest#diskOfTheCurrentChangelogWinsInEitherOrder`, `#sequenceNumbersOfTwoHistoriesAreRefused` and `#changelogsWithoutAKnownOrderAreRefused`.
+
+**Open.** The claim offsets distinguish two forks with equal progress (`#forksWithEqualProgressAreRefused`), but not after the loss of the control topic. The lost fork then replaces the current one if its sequence number is higher: `#lostForkDoesNotReplaceTheCurrentOneWithoutTheControlTopic`. That test compares an attribute of the state, and no results.

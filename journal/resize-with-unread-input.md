@@ -9,3 +9,5 @@ Found by an independent model tester. A late producer wrote to the old input aft
 **Test.** `RestoreExactnessIT.newInputNeedsAllPaymentsAndImportsOfTheExportedApplication`.
 
 **Cost.** Copying a running application's state to another input needs `--skip-results`.
+
+**Open.** In the two cases that it does not see, `cutover` exits with 0 and a total is 101 instead of 111: `RestoreLimitsIT#paymentToTheOldInputAfterTheCutoverIsCounted` and `#unreadPaymentOnAnotherClusterIsCounted`.

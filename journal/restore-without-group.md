@@ -9,3 +9,5 @@ Found by an independent model tester. After a repeated import that had the IDs o
 **Test.** `RestoreExactnessIT.importOfAnAcceptedIdMustFollowTheReplay`, `differentResultsInAnotherOutputFailTheCutover` and `repeatedImportIsRefusedWithoutTheOldResults`.
 
 **Cost.** The command reads the output since the backup, and waits for the replay.
+
+**Open.** When `cutover` exits with 1 for a new output, that output already has a committed `duplicate` for an accepted payment: `RestoreLimitsIT#failedComparisonLeavesNoWrongResultInANewOutput`.

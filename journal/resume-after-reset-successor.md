@@ -9,3 +9,5 @@ An independent tester of the operator's tools restored a backup, let the new app
 **Cost.** `reset` reads the control topic of each payments application that it can see. A replaced task needs `--results-match` if its output does not show the last result.
 
 **Test.** The `resume` cases of `RestoreSuccessionIT`.
+
+**Open.** The notes are lost with the replaced application's control topic. After the successor's reset, `repin` and `resume` exit with 0, and its results repeat: `RestoreLimitsIT#replacedApplicationWithoutItsControlTopicRepeatsNoResultOfAResetSuccessor`.
