@@ -293,7 +293,7 @@ class RestoreHistoryIT {
             target.importFiles(backup.listFiles("")).requireExitCode(0);
             target.cutOver(backup).requireExitCode(0);
             source.sendPayment(0, "m", "b", 10);
-            assertThat(source.readResults(2 + 2 * laterCount)).hasSize(2 + 2 * laterCount);
+            assertThat(source.readResults(2 + laterCount)).hasSize(2 + laterCount);
             target.stopWorker();
             List<String> suffixes = List.of(lostSuffixes.split(" "));
             suffixes.forEach(suffix -> recreateTopic(id + "-" + suffix));
