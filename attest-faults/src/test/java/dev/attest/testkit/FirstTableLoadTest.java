@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
@@ -46,6 +47,20 @@ class FirstTableLoadTest {
     @Test
     void firstLoadThatOutlastsTheRetentionCausesNoHalt() {
         createTopics(createTableBuilder());
+        interruptLoad();
+        resumeLoad();
+
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+        assertThat(readKeys()).isCompletedWithValue(List.of("kept"));
+    }
+
+    @Test
+    void trialCallDoesNotEndTheFirstLoad() {
+        Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+        createTopics(createTableBuilder()
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(stage))
+                .addRepartition(stage, task -> record -> {}));
+        cluster.append(createEvent(10_000));
         interruptLoad();
         resumeLoad();
 

@@ -137,7 +137,7 @@ final class LookupGraph {
 
     /**
      * Returns the depth at which {@code stage} merges all its records, which is 1 more than that of its deepest known writer.
-     * Returns 0 if that would separate it from another stage with which it shares a store.
+     * Returns 0 if that would separate it from a processor or handler with which it shares a store.
      */
     int inferMergeDepth(Caller stage, ToIntFunction<String> sourceDepths) {
         int writerDepth = listWriters(stage).stream()
@@ -146,10 +146,10 @@ final class LookupGraph {
         if (isReachable(stage, stage, new HashSet<>())) {
             return 0;
         }
-        boolean sharesWithLowerDepth = processors.values().stream()
-                .filter(other -> !Collections.disjoint(other.storeNames, stage.storeNames))
-                .mapToInt(other -> inferDepth(other, sourceDepths))
-                .anyMatch(depth -> depth > 0 && depth <= writerDepth);
+        boolean sharesWithLowerDepth =
+                listCallers(other -> !Collections.disjoint(other.storeNames, stage.storeNames)).stream()
+                        .mapToInt(other -> inferDepth(other, sourceDepths))
+                        .anyMatch(depth -> depth > 0 && depth <= writerDepth);
         return sharesWithLowerDepth ? 0 : writerDepth + 1;
     }
 

@@ -16,10 +16,14 @@ final class QueryTimes {
 
         /** Whether a call of this execution has set {@link #depth}. */
         private boolean isWritten;
+
+        /** Whether {@link #depth} is an upper bound, from a new version until the next write. */
+        private boolean isProvisional;
     }
 
     private static final String ATTRIBUTE_NAME = "query-times";
     private static final int FIRST_STORE_FIELD = 2;
+    private static final String PROVISIONAL_SUFFIX = ",provisional";
 
     private final SortedMap<String, Store> stores = new TreeMap<>();
 
@@ -35,6 +39,7 @@ final class QueryTimes {
             Store store = new Store();
             store.depth = Integer.parseInt(parts[1]);
             store.timeMs = Long.parseLong(parts[2]);
+            store.isProvisional = fields[index].endsWith(PROVISIONAL_SUFFIX);
             stores.put(parts[0], store);
         }
     }
@@ -43,18 +48,34 @@ final class QueryTimes {
         return stores.containsKey(storeName);
     }
 
-    /** If a new version has changed {@code value}, each store has the highest depth until its next write. */
-    void setMaxDepth(int value) {
+    /**
+     * If a new version has changed {@code value}, each store gets the highest depth that its writer can have.
+     *
+     * @param maxSourceDepth the highest depth of a source that had depth 0
+     */
+    void setMaxDepth(int value, int maxSourceDepth) {
         if (value != maxDepth) {
-            stores.values().forEach(store -> store.depth = value);
+            for (Store store : stores.values()) {
+                store.depth = store.depth == 0 ? maxSourceDepth : value;
+                store.isProvisional = store.depth > 0;
+            }
         }
         maxDepth = value;
+    }
+
+    /** Lowers a provisional depth to {@code depth}, because the callers that share a store have one depth. */
+    void recordRead(String storeName, int depth) {
+        Store store = stores.get(storeName);
+        if (store != null && store.isProvisional) {
+            store.depth = Math.min(store.depth, depth);
+        }
     }
 
     void recordWrite(String storeName, int depth) {
         Store store = stores.computeIfAbsent(storeName, absent -> new Store());
         store.depth = store.isWritten ? Math.max(store.depth, depth) : depth;
         store.isWritten = true;
+        store.isProvisional = false;
     }
 
     /** Returns 0 if no call has written the store under a {@link StageOrder}. */
@@ -72,6 +93,7 @@ final class QueryTimes {
         stores.forEach((name, store) -> {
             store.timeMs = Math.max(store.timeMs, clocks.getTimeMs(store.depth));
             value.append(";" + name + "," + store.depth + "," + store.timeMs);
+            value.append(store.isProvisional ? PROVISIONAL_SUFFIX : "");
         });
         attributes.put(ATTRIBUTE_NAME, value.toString());
     }

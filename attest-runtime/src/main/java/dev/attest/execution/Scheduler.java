@@ -68,8 +68,14 @@ final class Scheduler {
                 factories.add(prepareExpiry(spec, spec.timeToLive()));
             }
         }
+        int firstTimerIndex = factories.size();
         application.timers().forEach(binding -> factories.add(prepareTimers(binding)));
-        application.windows().forEach(binding -> factories.add(prepareWindows(binding)));
+        // Of equal due times, the lower index runs first. A StageBuffer keeps the order of emission, and needs a
+        // window's backdated records before a timer's.
+        int windowIndex = clocks.getMaxDepth() > 0 ? firstTimerIndex : factories.size();
+        for (Application.WindowBinding<?, ?> binding : application.windows()) {
+            factories.add(windowIndex++, prepareWindows(binding));
+        }
     }
 
     /** Calls the factories of the handlers that do not exist yet. */

@@ -61,12 +61,10 @@ final class SourceOrder {
 
     /**
      * Returns whether {@code source} waits for a trial call of {@code other}, whose first record can precede earlier timestamps.
-     * A {@link VersionedTable} may overtake those.
+     * A {@link VersionedTable} waits too, because its rows advance the stream time of depth 0.
      */
     private static boolean requestTrialCall(InputRunner<?, ?> source, InputRunner<?, ?> other, MergeGroup otherGroup) {
-        if (other.getMode() != InputMode.UNTIMED
-                || other.getQueue().isEmpty()
-                || source.getBinding().findMaterializedStore() != null) {
+        if (other.getMode() != InputMode.UNTIMED || other.getQueue().isEmpty()) {
             return false;
         }
         long timeMs = source.getChecks().getMergeTimeMs();

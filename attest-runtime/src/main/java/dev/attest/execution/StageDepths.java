@@ -96,6 +96,16 @@ final class StageDepths {
         return attribute != null && !attribute.split(";", -1)[3].isEmpty();
     }
 
+    /** Returns whether a source of depth 1 in {@code layout} had depth 0 in the committed layout. */
+    static boolean hasRaisedSource(Layout layout, InputProgress progress) {
+        String attribute = progress.attributes().get(ATTRIBUTE_NAME);
+        List<String> formerWaitingSources =
+                attribute == null ? List.of() : List.of(attribute.split(";", -1)[3].split(",", -1));
+        return layout.waitingSources().stream()
+                .anyMatch(topic -> !formerWaitingSources.contains(topic)
+                        && progress.positions().containsKey(topic));
+    }
+
     private void changeLayout(int formerMaxDepth, List<String> formerWaitingSources, InputProgress progress) {
         Set<String> raisedSources = new TreeSet<>(layout.waitingSources());
         raisedSources.removeIf(topic ->

@@ -96,7 +96,8 @@ final class StageOrder {
         }
         sourceCalls = new SourceCalls(tableDepth, stages, scope);
         scope.setSourceCalls(sourceCalls);
-        scope.getTime().addDepths(countStageDepths(), context.progress());
+        int maxSourceDepth = StageDepths.hasRaisedSource(layout, context.progress()) ? 1 : 0;
+        scope.getTime().addDepths(countStageDepths(), maxSourceDepth, context.progress());
         clocks.setUnwrittenDepth(hasTimedSourceAtDepth0() && !hasSource(InputMode.UNTIMED) ? 0 : 1);
         depths = new StageDepths(layout, listTopics(inputs.stream()), clocks, scope.getLookups(), context.progress());
         scope.setStageDepths(depths);

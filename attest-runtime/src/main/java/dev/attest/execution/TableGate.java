@@ -96,7 +96,8 @@ final class TableGate implements AutoCloseable {
      * @throws PositionLostException if the record is due before a table is complete
      */
     void admitRecord(InputRunner<?, ?> input) {
-        if (tables.isEmpty()) {
+        // A trial call cannot read a table, and must not end its first load or halt before its record is due.
+        if (tables.isEmpty() || input.getChecks().getTrialCall().isRequested()) {
             return;
         }
         InputQueue queue = input.getQueue();

@@ -70,10 +70,10 @@ public final class TaskTime {
         return clocks;
     }
 
-    /** Gives each depth of a {@link StageOrder} its own stream time. */
-    void addDepths(int maxDepth, InputProgress progress) {
+    /** Gives each depth of a {@link StageOrder} its own stream time. See {@link QueryTimes#setMaxDepth}. */
+    void addDepths(int maxDepth, int maxSourceDepth, InputProgress progress) {
         clocks.addDepths(maxDepth, progress);
-        queryTimes.setMaxDepth(maxDepth);
+        queryTimes.setMaxDepth(maxDepth, maxSourceDepth);
         pendingTimeMs = 0;
     }
 
@@ -233,6 +233,9 @@ public final class TaskTime {
 
         /** Returns the time as of which the current call sees the entries. A read changes no later call's view. */
         long getReadTimeMs() {
+            if (transaction != null && clocks.getDepth() > 0) {
+                queryTimes.recordRead(storeName, clocks.getDepth());
+            }
             return isOwn() && transaction != null ? Math.max(ownTimeMs, getCallTimeMs()) : getTimeMs();
         }
 

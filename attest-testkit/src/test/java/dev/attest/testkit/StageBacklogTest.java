@@ -14,7 +14,9 @@ import dev.attest.api.Partitioner;
 import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
+import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
+import dev.attest.api.TransientException;
 import dev.attest.api.WindowHandler;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
@@ -296,6 +298,137 @@ class StageBacklogTest {
         deployment.scheduler.runFor(120_000);
 
         assertThat(deployment.readValues("output", 0)).containsExactly("row1@1500", "row2@2500", "row3@3500");
+    }
+
+    @Test
+    void stageIsNotRaisedAboveAHandlerThatSharesItsStore() {
+        WindowSpec<String, Long> counts = createWindows("counts", 5);
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(ROWS, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(SECOND_STAGE))
+                .addInput(Fixtures.createTopic("empty"), InputMode.MERGED, Processors.forward(STAGE))
+                .addRepartition(STAGE, task -> {
+                    var table = task.getKeyValueStore(TABLE);
+                    return record -> table.put(record.requireKey(), record.getValue());
+                })
+                .addRepartition(SECOND_STAGE, task -> {
+                    var unused = task.getWindowStore(counts);
+                    return countRecords(counts).apply(task);
+                })
+                .addWindows(counts, task -> {
+                    var table = task.getKeyValueStore(TABLE);
+                    var output = task.getOutput(OUTPUT);
+                    return (key, window, count) -> output.emit(key, count + " " + table.get(key));
+                })
+                .build());
+
+        sendRowsAndEvents(driver, 500);
+
+        assertThat(readValues(driver)).containsExactly("10 row14");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,false", "0,true", "1,true"})
+    void queryOmitsAnExpiredEntryOfASourceAfterAVersionAddsAStage(int sourceDepth, boolean readsEntry) {
+        KeyValueSpec<String, String> sessions = createExpiringStore("sessions");
+        Supplier<ApplicationBuilder> createVersion = () -> createBuilder()
+                .addStore(sessions)
+                .addInput(ROWS, sourceDepth == 0 ? InputMode.MERGED : InputMode.UNTIMED, task -> record -> {})
+                .addInput(INPUT, InputMode.MERGED, task -> record -> {
+                    if (record.requireValue().equals("login")) {
+                        task.getKeyValueStore(sessions).put("key", "active");
+                    } else if (task.getPartition() == 1) {
+                        throw new TransientException("partition 1 delays the stages");
+                    } else {
+                        task.getOutput(OUTPUT)
+                                .emit(
+                                        null,
+                                        readsEntry
+                                                ? ""
+                                                        + task.getKeyValueStore(sessions)
+                                                                .get("key")
+                                                : "null");
+                    }
+                })
+                .addRepartition(STAGE, Processors.forward(OUTPUT));
+        Application extended = createVersion
+                .get()
+                .addRepartition(SECOND_STAGE, Processors.forward(OUTPUT))
+                .build();
+        Deployment deployment = new Deployment(
+                1,
+                "input",
+                "rows",
+                "output",
+                STAGE.resolveName(TestDriver.APPLICATION_ID),
+                SECOND_STAGE.resolveName(TestDriver.APPLICATION_ID));
+        long startMs = deployment.scheduler.getEpochMs();
+        deployment.sendToAll("input", "login", startMs);
+        deployment.deploy(createVersion.get().build(), 0);
+        deployment.deploy(extended, 0);
+        deployment.sendToAll("input", "read", startMs + 60_000);
+        deployment.settle();
+        assertThat(deployment.readValues("output", 0)).containsExactly("null");
+
+        ApplicationProgram program = new ApplicationProgram(extended, TestDriver.APPLICATION_ID);
+        var answer = deployment
+                .getWorker(0)
+                .readCommitted(
+                        0,
+                        (reader, commit) -> program.readCommittedState(
+                                reader,
+                                commit,
+                                state -> "" + state.getKeyValueStore(sessions).get("key")));
+        deployment.settle();
+
+        assertThat(answer.getNow("no answer")).isEqualTo("null");
+    }
+
+    @Test
+    void tableDoesNotOvertakeTheRecordsBehindADiscardedOutlier() {
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(TABLE))
+                .addInput(INPUT, InputMode.UNTIMED, task -> {
+                    Processor<String, String> join = joinTable(STAGE).apply(task);
+                    return record -> {
+                        if (!record.requireValue().equals("outlier")) {
+                            join.process(record);
+                        }
+                    };
+                })
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build());
+
+        driver.send(INPUT, "key", "outlier", 120_000);
+        sendRowsAndEvents(driver, 500);
+
+        assertThat(readValues(driver)).isEqualTo(listJoinedValues());
+    }
+
+    @Test
+    void timerWithTheSameDueTimeMakesNoWindowResultLate() {
+        WindowSpec<String, Long> inner = createWindows("inner", 5);
+        WindowSpec<String, Long> outer = createWindows("outer", 5);
+        TimerSpec<String> heartbeats = TimerSpec.of("heartbeats", Serdes.String());
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(INPUT, InputMode.MERGED, countRecords(inner))
+                .addInput(
+                        ROWS,
+                        InputMode.MERGED,
+                        task -> record -> task.getTimers(heartbeats).schedule("key", 15_000))
+                .addTimers(
+                        heartbeats,
+                        task -> (key, timeMs) -> task.getOutput(STAGE).emit(key, "heartbeat"))
+                .addWindows(inner, emitCounts(STAGE))
+                .addRepartition(STAGE, countRecords(outer))
+                .addWindows(outer, emitCounts(OUTPUT))
+                .build());
+
+        driver.send(ROWS, "key", "", 0);
+        driver.send(INPUT, "key", "", 0);
+        driver.send(INPUT, "key", "", 15_000);
+
+        assertThat(readValues(driver)).containsExactly("1");
     }
 
     private static Function<TaskContext, WindowHandler<String, Long>> emitCounts(Topic<String, String> output) {

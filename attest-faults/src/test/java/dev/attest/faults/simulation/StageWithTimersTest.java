@@ -141,6 +141,37 @@ class StageWithTimersTest {
         assertTimerOfAnIdleTaskPrecedesAnAddedStage(StageWithTimersTest::forwardWithLookupPerCall);
     }
 
+    @Test
+    @KnownBug("row that the stage joins")
+    void stageIsNotRaisedAboveAStageThatLooksUpItsStorePerCall() {
+        Topic<String, String> emptyInput = Topic.of("empty", Serdes.String(), Serdes.String());
+        TestDriver driver = new TestDriver(Application.builder()
+                .addStore(TABLE)
+                .addOutput(OUTPUT)
+                .addInput(ROWS, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(ADDED_STAGE))
+                .addInput(emptyInput, InputMode.MERGED, Processors.forward(ADDED_STAGE))
+                .addRepartition(
+                        STAGE, task -> record -> task.getKeyValueStore(TABLE).put("key", record.getValue()))
+                .addRepartition(ADDED_STAGE, task -> {
+                    var table = task.getKeyValueStore(TABLE);
+                    return record -> task.getOutput(OUTPUT).emit("key", table.get("key"));
+                })
+                .addTimers(TIMERS, task -> (key, timeMs) -> {})
+                .build());
+        for (int index = 0; index < 20; index++) {
+            driver.send(ROWS, "key", "row" + index, index * 1_000L);
+            driver.send(INPUT, "key", "", index * 1_000L + 500);
+        }
+
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getValue)
+                .hasSize(20)
+                .as("row that the stage joins")
+                .isEqualTo(
+                        IntStream.range(0, 20).mapToObj(index -> "row" + index).toList());
+    }
+
     private static Processor<String, String> forwardWithLookupPerCall(TaskContext task) {
         return record -> task.getOutput(STAGE).emit(record.getKey(), record.getValue());
     }
