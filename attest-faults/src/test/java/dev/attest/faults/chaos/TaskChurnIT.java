@@ -23,6 +23,8 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -151,7 +153,7 @@ class TaskChurnIT {
                 .doesNotHaveDuplicates()
                 .noneMatch(file -> file.startsWith(job.getStateDirectory(1)))
                 .allMatch(Files::exists));
-        System.gc();
+        collectGarbage();
         long bufferBytes = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
                 .mapToLong(BufferPoolMXBean::getMemoryUsed)
                 .sum();
@@ -163,6 +165,17 @@ class TaskChurnIT {
                         .filter(file -> IntStream.range(0, job.getPartitionCount())
                                 .noneMatch(partition -> file.startsWith(job.getTaskDirectory(0, partition))))
                         .count());
+    }
+
+    /** One thread frees a collection's direct buffers later, and before it enqueues the references of the next collection. */
+    private static void collectGarbage() {
+        for (int round = 0; round < 2; round++) {
+            ReferenceQueue<Object> queue = new ReferenceQueue<>();
+            WeakReference<Object> reference = new WeakReference<>(new Object(), queue);
+            System.gc();
+            await().until(() -> reference.equals(queue.poll()));
+        }
+        System.gc();
     }
 
     /** Asserts that no task has more open files than its manifest names, or more runs than its merge policies leave. */
