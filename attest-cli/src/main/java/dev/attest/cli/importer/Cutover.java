@@ -185,7 +185,7 @@ final class Cutover {
     }
 
     /** Returns once every task has committed its start offset. */
-    private void startTasks() throws IOException, InterruptedException {
+    private void startTasks() throws IOException, InterruptedException, ExecutionException {
         properties = tasks.readProperties();
         List<InputProgress> progress = tasks.readProgress();
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
@@ -209,6 +209,7 @@ final class Cutover {
             exported.registerCopy(startOffsets);
             if (progress.stream().map(this::getState).noneMatch(HandoverState::isFinal)) {
                 exported.checkCutover(startOffsets, options);
+                exported.requireVerifiableCopy(positions, startOffsets, options);
             }
         }
         // A replay refuses imports, and the results need not show one, so this check precedes the replay.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicListing;
@@ -142,6 +143,77 @@ final class ExportedInput {
         if (!options.acceptsMissingImports()) {
             findExistingApplication().ifPresent(this::requireImports);
         }
+    }
+
+    /** Refuses a copy on which the old results cannot be checked, unless {@code options} override each of those checks. */
+    void requireVerifiableCopy(List<SnapshotPosition> positions, long[] startOffsets, Cutover.Options options)
+            throws InterruptedException, ExecutionException {
+        List<String> missingOptions = new ArrayList<>();
+        if (!options.maySkipResults()) {
+            missingOptions.add(Cutover.SKIP_RESULTS);
+        }
+        if (!options.acceptsDifferentResults()) {
+            missingOptions.add(Cutover.ACCEPT_DIFFERENT_RESULTS);
+        }
+        if (!options.acceptsMissingImports() && findExistingApplication().isEmpty()) {
+            missingOptions.add(RepeatedImportCheck.OPTION);
+        }
+        if (missingOptions.isEmpty() || !isCopy(startOffsets)) {
+            return;
+        }
+        describeUnverifiableCopy(positions, startOffsets, options).ifPresent(cause -> {
+            throw new ConfigurationException("Topic " + input.description().name()
+                    + " is a copy of the exported input, and this command cannot check the old results: " + cause
+                    + ". If the output ends before the backup, the missing results are never written. Results since the"
+                    + " backup can be written again, and a repeated import or a longer window can turn their accepted"
+                    + " payments into duplicates, which the totals then lack. Verify that the output has the results up to"
+                    + " the backup, and apply later imports after the cut-over. To take over without the check, add "
+                    + String.join(" ", missingOptions));
+        });
+    }
+
+    /** Describes why a {@link ResultScan}, which matches results by input offset, cannot check the results on a copy. */
+    private Optional<String> describeUnverifiableCopy(
+            List<SnapshotPosition> positions, long[] startOffsets, Cutover.Options options)
+            throws InterruptedException, ExecutionException {
+        String exportedId = findExistingApplication().orElse(null);
+        if (exportedId == null) {
+            return Optional.of("this cluster lacks the topics of the exported application, so its later imports and"
+                    + " its window are unknown too");
+        }
+        for (SourceTask task : sourceTasks) {
+            if (hashes.containsKey(task.partition()) && !hasEqualOffset(task, startOffsets)) {
+                return Optional.of("partition " + task.partition()
+                        + " does not have the backup's last payment at its original offset");
+            }
+        }
+        // A running application writes results of payments that follow the scan's end of the input.
+        if (!options.isOldSystemStopped()) {
+            return Optional.empty();
+        }
+        String outputTopic = findMetadata(exportedId)
+                .flatMap(ApplicationMetadata::findOutputTopic)
+                .or(() -> tasks.readMetadata().findOutputTopic())
+                .orElseThrow();
+        ResultScan scan = new ResultScan(reader, input, positions, startOffsets);
+        scan.scanTopic(outputTopic);
+        return positions.stream()
+                .map(SnapshotPosition::partition)
+                .filter(scan::mayHaveLostPayments)
+                .findFirst()
+                .map(task -> "the last results of task " + task + " in " + outputTopic
+                        + " match no payment at their offsets. The copy has other offsets after the backup, or lacks"
+                        + " payments that the totals would lack too, or the results are another application's");
+    }
+
+    private boolean hasEqualOffset(SourceTask task, long[] startOffsets) {
+        TopicPartition partition = new TopicPartition(input.description().name(), task.partition());
+        return task.partition() < startOffsets.length
+                && reader.findLastRecord(
+                                partition, reader.fetchRange(partition).start(), startOffsets[task.partition()])
+                        .map(InputFingerprint::formatFingerprint)
+                        .filter(task.inputFingerprint()::equals)
+                        .isPresent();
     }
 
     /** Describes a record of the input that the backup reflects last, unless {@code startOffsets} directly follow it. */

@@ -56,7 +56,7 @@ final class InputFingerprint {
         return index < 0 ? Optional.empty() : Optional.of(fingerprint.substring(index + 1));
     }
 
-    private static String formatFingerprint(ConsumerRecord<byte[], byte[]> record) {
+    static String formatFingerprint(ConsumerRecord<byte[], byte[]> record) {
         return record.offset() + ":" + computeHash(record);
     }
 

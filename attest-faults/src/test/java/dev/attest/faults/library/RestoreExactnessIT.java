@@ -150,7 +150,10 @@ class RestoreExactnessIT {
                     .contains("twice", "--positions");
             assertThat(started.importFiles(backup.listFiles("")).requireExitCode(2))
                     .contains("twice");
-            target.cutOver(backup).requireExitCode(0);
+            assertThat(target.cutOver(backup).requireExitCode(2))
+                    .contains("cannot check the old results", "original offset");
+            target.cutOver(backup, "--skip-results", "--accept-different-results")
+                    .requireExitCode(0);
             assertThat(target.readResults(1)).singleElement().asString().contains("\"second\"", "\"total_minor\":110,");
         }
     }
