@@ -75,10 +75,11 @@ public final class ResetNotes {
         }
         Set<HaltNote> notes = EnumSet.of(HaltNote.OTHER_OUTPUT, HaltNote.IMPORTS_RESET);
         notes.removeIf(note -> listHalts(applicationId, own, note).isEmpty());
-        var missingFiles = ImportAudit.listMissingFiles(
-                ImportHistory.readHistory(reader, applicationId).listImportedFiles(),
-                ImportHistory.readHistory(reader, id).listImportedFiles());
-        if (!missingFiles.isEmpty()) {
+        var ownFiles = ImportHistory.readHistory(reader, applicationId).listImportedFiles();
+        var otherFiles = ImportHistory.readHistory(reader, id).listImportedFiles();
+        // A repeated file with totals reverts the predecessor's later ones, unless those were repeated after it.
+        var revertedFiles = ImportAudit.listMissingFiles(ImportAudit.listRevertedFiles(otherFiles, ownFiles), ownFiles);
+        if (!ImportAudit.listMissingFiles(ownFiles, otherFiles).isEmpty() || !revertedFiles.isEmpty()) {
             notes.add(HaltNote.IMPORTS_RESET);
         }
         if (!notes.isEmpty()) {

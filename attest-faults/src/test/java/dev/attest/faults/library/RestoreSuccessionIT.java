@@ -137,6 +137,25 @@ class RestoreSuccessionIT {
         }
     }
 
+    @Test
+    void resumeIsRefusedIfAResetSuccessorRevertedATotal() throws IOException {
+        try (var source = createApplication("corrected", "corrected");
+                var target = createApplication("reverting", "corrected")) {
+            ExportedState backup = exportFirstPayment(source);
+            importBackup(target, backup, "--output=corrected-output");
+            source.startWorker();
+            source.importTotals("m,EUR,1000,1").requireExitCode(0);
+            source.importTotals("m,EUR,2000,2").requireExitCode(0);
+            source.stopWorker();
+            target.cutOver(backup, "--accept-missing-imports").requireExitCode(0);
+            target.importTotals("m,EUR,1000,1").requireExitCode(0);
+            resetApplication(target);
+
+            assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
+                    .contains("import the rows again");
+        }
+    }
+
     private static void resetApplication(MigratingApplication application) {
         application.stopWorker();
         await().atMost(MigratingApplication.TIMEOUT)
