@@ -23,9 +23,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicListing;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ final class Predecessors {
     private final InputOffsets input;
     private final RangeReader reader;
     private final TaskReports tasks;
+    private final RestoreState restore;
     private final Set<String> topicNames;
     private final @Nullable String exportedId;
     private final @Nullable String replacedSourceId;
@@ -58,6 +62,7 @@ final class Predecessors {
         this.input = input;
         this.reader = reader;
         this.tasks = tasks;
+        this.restore = restore;
         topicNames =
                 new HashSet<>(ClusterAdmin.getResult(input.admin().listTopics().names()));
         ApplicationMetadata own = tasks.readMetadata();
@@ -130,12 +135,28 @@ final class Predecessors {
         return Optional.ofNullable(exportedId).filter(writerIds::contains);
     }
 
-    /** Returns the output of the application, or that of the new one if its control topic does not name one. */
+    /** Returns the output of the application, or that of the new one if neither its control topic nor the backup names one. */
     String findOutputTopic(String applicationId) {
         return findMetadata(applicationId)
                 .flatMap(ApplicationMetadata::findOutputTopic)
+                .or(() -> isExported(applicationId) ? findBackupOutput() : Optional.empty())
                 .or(() -> tasks.readMetadata().findOutputTopic())
                 .orElseThrow();
+    }
+
+    /** Returns the topic with the ID of the backup's output, if it exists. */
+    private Optional<String> findBackupOutput() {
+        String inputId = input.description().topicId().toString();
+        return ClusterAdmin.getResult(input.admin().listTopics().listings()).stream()
+                .filter(topic -> restore.findSourceApplication(inputId, formatOutputId(topic.topicId()))
+                        .isPresent())
+                .map(TopicListing::name)
+                .findFirst();
+    }
+
+    /** A backup states the output's ID in the format of {@link UUID}, unlike that of the input. */
+    private static String formatOutputId(Uuid topicId) {
+        return new UUID(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()).toString();
     }
 
     /** Returns the applications that can have imported rows after the snapshot at {@code snapshotOffsets}, oldest first. */

@@ -2,6 +2,7 @@ package dev.attest.faults.library;
 
 import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
@@ -63,6 +64,22 @@ class RestoreExactnessIT {
             assertThat(target.cutOver(backup).requireExitCode(1)).contains("another status", "separate-output");
             target.cutOver(backup).requireExitCode(1);
             target.cutOver(backup, "--accept-different-results").requireExitCode(0);
+        }
+    }
+
+    @Test
+    void outputOfAResetApplicationIsCompared() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "deleted", "deleted", 1);
+                var target = new MigratingApplication(cluster, directory, "restored", "deleted", 1)) {
+            target.startWorker("--await-cutover");
+            ExportedState backup = restoreFirstPayment(source, target);
+            importAcceptedId(source, target);
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .untilAsserted(() ->
+                            source.getJob().runCommand("reset", "--execute").requireExitCode(0));
+
+            assertThat(target.cutOver(backup, "--accept-missing-imports").requireExitCode(1))
+                    .contains("another status", "restored-output");
         }
     }
 
