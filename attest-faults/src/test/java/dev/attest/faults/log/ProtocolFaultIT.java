@@ -244,6 +244,22 @@ class ProtocolFaultIT {
     }
 
     @Test
+    void unknownProducerNeedsNoAnswerFromABrokerThatIsNoCoordinator() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            cluster.transactionLeaderId = 0;
+            cluster.silentId = 2;
+
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(
+                                    log.isSessionProducer(Long.MAX_VALUE).join())
+                            .isFalse());
+        }
+    }
+
+    @Test
     void producerIsNotForeignWhileItsCoordinatorCanBeOffline() {
         try (VirtualCluster cluster = createCluster();
                 KafkaFixture fixture = KafkaFixture.createWithTopics(real);

@@ -70,6 +70,8 @@ final class VirtualCluster implements AutoCloseable {
     volatile int staleCoordinatorId = NO_BROKER;
     /** Gives the transaction log no leader, so that no broker lists a transactional ID. */
     volatile boolean isTransactionLogOffline;
+    /** The leader of every partition of the transaction log in metadata responses. */
+    volatile int transactionLeaderId = NO_BROKER;
     /** The next response of each of these types has a wrong correlation ID. */
     final Set<ApiKeys> malformedApis = ConcurrentHashMap.newKeySet();
 

@@ -247,6 +247,13 @@ final class VirtualConnection {
         } else if (response instanceof FetchResponse fetch) {
             translateFetch(fetch, view, treatment);
         }
+        if (cluster.transactionLeaderId != VirtualCluster.NO_BROKER && response instanceof MetadataResponse metadata) {
+            metadata.data()
+                    .topics()
+                    .findAll(Topic.TRANSACTION_STATE_TOPIC_NAME)
+                    .forEach(
+                            topic -> topic.partitions().forEach(data -> data.setLeaderId(cluster.transactionLeaderId)));
+        }
         if (cluster.isTransactionLogOffline && response instanceof ListTransactionsResponse listed) {
             listed.data().transactionStates().clear();
         } else if (cluster.isTransactionLogOffline && response instanceof DescribeTopicPartitionsResponse described) {

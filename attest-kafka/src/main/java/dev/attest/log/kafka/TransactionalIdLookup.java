@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
@@ -18,7 +20,7 @@ import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
-/** Finds the transactional ID of a producer ID. Any broker can be its coordinator, so all are asked. */
+/** Finds the transactional ID of a producer ID. All coordinators are asked. */
 final class TransactionalIdLookup {
     /** Short, because only a new call notices that a broker has left the cluster. */
     private static final RequestLoop.Policy POLICY = new RequestLoop.Policy(0, 5_000, /* isRepeatable= */ true);
@@ -31,7 +33,7 @@ final class TransactionalIdLookup {
      */
     static CompletableFuture<List<TransactionState>> listTransactionalIds(RequestLoop loop, long producerId) {
         return fetchMetadata(loop)
-                .thenCompose(before -> askBrokers(loop, before.brokers(), producerId)
+                .thenCompose(before -> askBrokers(loop, selectCoordinators(before), producerId)
                         .thenCompose(states -> !states.isEmpty()
                                 ? CompletableFuture.completedFuture(states)
                                 : fetchMetadata(loop).thenApply(after -> {
@@ -49,6 +51,17 @@ final class TransactionalIdLookup {
                 POLICY,
                 new MetadataRequest.Builder(List.of(ClusterState.TRANSACTION_LOG), /* allowAutoTopicCreation= */ false),
                 MetadataResponse.class::cast);
+    }
+
+    /** Returns every broker if {@code metadata} shows no leader of the transaction log. */
+    private static Collection<Node> selectCoordinators(MetadataResponse metadata) {
+        Set<Integer> leaderIds = metadata.topicMetadata().stream()
+                .flatMap(topic -> topic.partitionMetadata().stream())
+                .flatMap(partition -> partition.leaderId.stream())
+                .collect(Collectors.toSet());
+        return metadata.brokers().stream()
+                .filter(broker -> leaderIds.isEmpty() || leaderIds.contains(broker.id()))
+                .toList();
     }
 
     /** Returns the epochs by partition, and throws if a partition's leader is not among the brokers of {@code metadata}. */
