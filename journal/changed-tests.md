@@ -104,3 +104,5 @@ None shows a wrong result. Latency is not the default, because the last test wou
 **As strict, or stricter:** `Operator`, `StoreObserver`, `EventTimeWorkload`, the simulated second markers, `SimulatedWriter`, `ChaosIT`, `LostTopicsTest`, `RestoreIT`, `FileImportTest`, `CheckpointPolicyTest`, the tests that lost `@KnownBug` or only gained cases, both models, and the six mutations, in which only context or an argument changed.
 
 **Up to 775da90d, read only, and as strict.** `MissingEvidenceTest` only extracts helpers. `LostTopicsIT` expects the flag's new value. `ResultAlignmentTest` fixes a clock offset that it had drawn at random, and keeps its assertions. `ReplayComparisonTest#lostImportHaltsUntilTheOperatorAcceptsTheState` also loses the disk and asserts the same halt; `LostImportRecoveryTest` has the case with the disk.
+
+**From 775da90d to 0388333b,** an independent model tester found three looser checks, and judged that none hides a bug. In `StateFlagRequestTest`, a failed write now blocks a task without a commit, which another test covers. The simulated operator [repeats a command after a repair](operator-after-repair.md). The mutation `NO_OFFSET_CHECK` is gone, because the receipt model holds without that guard. The other changes are as strict or stricter.

@@ -273,9 +273,21 @@ class RestoreHistoryIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"input,0", "control,0", "control,1", "next-control,0", "control next-control,0"})
+    @CsvSource({
+        "input,0",
+        "control,0",
+        "control,1",
+        "next-control,0",
+        "control next-control,0",
+        "control next-control,1"
+    })
     void replacedApplicationStaysHaltedAfterATopicIsLost(String lostSuffixes, int laterCount) throws IOException {
-        String id = "lost" + laterCount + "." + lostSuffixes.replaceAll("[ -]", ".");
+        assertReplacedApplicationStaysHalted(lostSuffixes, laterCount, /* deletesResults= */ false);
+    }
+
+    private static void assertReplacedApplicationStaysHalted(
+            String lostSuffixes, int laterCount, boolean deletesResults) throws IOException {
+        String id = (deletesResults ? "expired" : "lost") + laterCount + "." + lostSuffixes.replaceAll("[ -]", ".");
         try (var source = new MigratingApplication(cluster, directory, id, id, 1);
                 var target = new MigratingApplication(cluster, directory, id + "-next", id, 1)) {
             source.startWorker();
@@ -290,10 +302,16 @@ class RestoreHistoryIT {
                 assertThat(source.readResults(2)).hasSize(2);
                 source.stopWorker();
             }
+            if (deletesResults) {
+                deleteRecords(id + "-output");
+            }
             target.importFiles(backup.listFiles("")).requireExitCode(0);
             target.cutOver(backup).requireExitCode(0);
             source.sendPayment(0, "m", "b", 10);
-            assertThat(source.readResults(2 + laterCount)).hasSize(2 + laterCount);
+            target.waitForPublishedOffset(2 + laterCount);
+            if (!deletesResults) {
+                assertThat(source.readResults(2 + laterCount)).hasSize(2 + laterCount);
+            }
             target.stopWorker();
             List<String> suffixes = List.of(lostSuffixes.split(" "));
             suffixes.forEach(suffix -> recreateTopic(id + "-" + suffix));
@@ -311,9 +329,9 @@ class RestoreHistoryIT {
     }
 
     @Test
-    @KnownBug("exit code")
+    @KnownBug("pin the current topics")
     void applicationThatRanAfterItsBackupStaysHaltedWithoutBothControlTopics() throws IOException {
-        replacedApplicationStaysHaltedAfterATopicIsLost("control next-control", 1);
+        assertReplacedApplicationStaysHalted("control next-control", 1, /* deletesResults= */ true);
     }
 
     @Test
