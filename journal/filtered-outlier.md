@@ -4,7 +4,7 @@
 
 **Cause.** `SourceOrder` held that input at its first record's timestamp, so the other input's whole backlog reached the stage first, and a stage keeps a task's [order of emission](stage-emission-order.md).
 
-**Fix.** Before a source passes an `UNTIMED` record that is more than a second ahead, that record gets a trial call. The call takes effect if it uses no store and no output, because its order then cannot matter. Otherwise it is discarded, and repeated at its timestamp.
+**Fix.** Before a source passes an `UNTIMED` record that is more than a second ahead, that record gets a trial call. The call takes effect if it uses no store, no output and no [other task state](trial-call-reads-stream-time.md), because its order then cannot matter. Otherwise it is discarded, and repeated at its timestamp.
 
 **Rejected.** Merging by the lowest fetched timestamp would let one late record move a whole fetch ahead of the other inputs. A trial without a minimum lead would double most calls.
 

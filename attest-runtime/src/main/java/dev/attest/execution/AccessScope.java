@@ -69,10 +69,16 @@ final class AccessScope {
         useListener = listener;
     }
 
-    /** Like {@link #checkAccess}, before user code uses a store or an output. */
+    /** Like {@link #checkAccess}, before user code uses a store, an output or the partition check. */
     void beginUse() {
         checkAccess();
-        if (useListener != null) {
+        notifyUseListener();
+    }
+
+    /** Like {@link #beginUse}, for task state that user code can also reach outside a call. */
+    void notifyUseListener() {
+        if (isOwner(Thread.currentThread()) && useListener != null) {
+            revocation.throwIfRevoked();
             useListener.run();
         }
     }

@@ -30,6 +30,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private HandoverState handover;
     private boolean hasHandoverChanged;
     private Runnable handoverCheck = () -> {};
+    private Runnable useListener = () -> {};
     private @Nullable ReplayedResults replayedResults;
     private FetchedRecords records = FetchedRecords.EMPTY;
     private int index;
@@ -127,21 +128,25 @@ final class InputQueue implements Handover, AutoCloseable {
 
     @Override
     public void replayRecords(long startOffset, long endOffset) {
+        useListener.run();
         advanceHandover(new HandoverState(startOffset, endOffset, false));
     }
 
     @Override
     public void takeOver(long startOffset, long endOffset) {
+        useListener.run();
         advanceHandover(new HandoverState(startOffset, endOffset, true));
     }
 
     @Override
     public boolean isReplayed(long offset) {
+        useListener.run();
         return offset < handover.endOffset();
     }
 
     @Override
     public void reportReplayedResult(long offset, byte[] decision, byte[] value) {
+        useListener.run();
         Objects.requireNonNull(replayedResults).addResult(offset, decision, value);
     }
 
@@ -169,7 +174,12 @@ final class InputQueue implements Handover, AutoCloseable {
 
     /** Returns whether the next offset is replayed and below {@code endOffset}. */
     boolean isReplayingBelow(long endOffset) {
-        return getNextOffset() < endOffset && isReplayed(getNextOffset());
+        return getNextOffset() < Math.min(endOffset, handover.endOffset());
+    }
+
+    /** {@code listener} runs before each method of {@link Handover}, and can throw to end a {@link TrialCall}. */
+    void setUseListener(Runnable listener) {
+        useListener = listener;
     }
 
     /** {@code check} runs before the handover advances, and can throw to prevent that. */

@@ -88,11 +88,13 @@ final class TaskScope implements TaskContext {
 
     @Override
     public long getStreamTimeMs() {
+        getAccess().notifyUseListener();
         return time.getVisibleTimeMs();
     }
 
     @Override
     public long getWriteTimeMs() {
+        // A TrialCall may read this: it is at least the record's timestamp, which no overtaken record exceeds.
         return time.getWriteTimeMs();
     }
 
@@ -111,6 +113,7 @@ final class TaskScope implements TaskContext {
             getAccess().checkAccess();
             requireAttributes("the handover of topic " + topic);
         });
+        handover.setUseListener(getAccess()::notifyUseListener);
         handover.setReplayedResults(new ReplayedResults(topic, context.progress(), transaction));
         if (handover.getExpectation() != null) {
             time.setReplayedInput(handover);

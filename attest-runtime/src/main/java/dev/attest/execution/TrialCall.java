@@ -2,7 +2,8 @@ package dev.attest.execution;
 
 /**
  * Whether an input's first record is processed ahead of its position in the {@link SourceOrder}. Such a call takes effect
- * only if it uses no store and no output, so that its order cannot matter ({@code journal/filtered-outlier.md}).
+ * only if it uses no store, output, stream time, handover or partition check, so that its order cannot matter
+ * ({@code journal/filtered-outlier.md}).
  */
 final class TrialCall {
     private final InputQueue queue;

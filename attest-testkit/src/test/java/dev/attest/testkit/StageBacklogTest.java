@@ -22,7 +22,10 @@ import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.execution.ApplicationProgram;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -429,6 +432,92 @@ class StageBacklogTest {
         driver.send(INPUT, "key", "", 15_000);
 
         assertThat(readValues(driver)).containsExactly("1");
+    }
+
+    @Test
+    void filterByStreamTimeSeesTheRowsThatPrecedeItsRecord() {
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(TABLE))
+                .addInput(INPUT, InputMode.UNTIMED, task -> {
+                    Processor<String, String> join = joinTable(STAGE).apply(task);
+                    return record -> {
+                        if (record.getTimestampMs() <= task.getStreamTimeMs() + 1_000) {
+                            join.process(record);
+                        }
+                    };
+                })
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build());
+
+        sendRows(driver);
+        driver.send(INPUT, "key", "first", 5_500);
+        driver.send(INPUT, "key", "second", 15_500);
+
+        assertThat(readValues(driver)).containsExactly("first row5", "second row15");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"getStreamTimeMs", "isReplayed", "takeOver", "findExpectedPartition", "addKey"})
+    void callThatUsesTheContextFollowsTheEarlierRecordsOfOtherSources(String methodName) {
+        List<String> completedCalls = new ArrayList<>();
+        byte[] key = "key".getBytes(UTF_8);
+        TestDriver driver = new TestDriver(createBuilder()
+                .addStore(SEEN)
+                .checkPartitioning(Partitioner.MURMUR2, TABLE, storeKey -> key)
+                .addInput(ROWS, InputMode.UNMERGED, task -> record -> completedCalls.add("row"))
+                .addInput(INPUT, InputMode.UNTIMED, task -> {
+                    var handover = task.getHandover(ROWS);
+                    var check = task.getPartitionCheck();
+                    return record -> {
+                        switch (methodName) {
+                            case "getStreamTimeMs" -> task.getStreamTimeMs();
+                            case "isReplayed" -> handover.isReplayed(0);
+                            case "takeOver" -> handover.takeOver(0, 0);
+                            case "findExpectedPartition" -> check.findExpectedPartition(key, stateKey -> false);
+                            default -> check.addKey(key);
+                        }
+                        completedCalls.add("event");
+                    };
+                })
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build());
+
+        sendRows(driver);
+        driver.send(INPUT, "key", "", 60_000);
+        driver.processInput();
+
+        assertThat(completedCalls.indexOf("event")).isEqualTo(RECORD_COUNT);
+    }
+
+    @Test
+    void repeatedCallSeesNoFieldOfItsTrialCallAndTheSameWriteTime() {
+        List<Long> writeTimesMs = new ArrayList<>();
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(TABLE))
+                .addInput(INPUT, InputMode.UNTIMED, task -> {
+                    Set<String> seenValues = new HashSet<>();
+                    Processor<String, String> join = joinTable(STAGE).apply(task);
+                    return record -> {
+                        writeTimesMs.add(task.getWriteTimeMs());
+                        if (seenValues.add(record.requireValue())) {
+                            join.process(record);
+                        }
+                    };
+                })
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build());
+
+        sendRows(driver);
+        driver.send(INPUT, "key", "event", 5_500);
+
+        assertThat(readValues(driver)).containsExactly("event row5");
+        assertThat(writeTimesMs).containsExactly(5_500L, 5_500L);
+    }
+
+    private static void sendRows(TestDriver driver) {
+        for (int index = 0; index < RECORD_COUNT; index++) {
+            driver.send(ROWS, "key", "row" + index, index * 1_000L);
+        }
     }
 
     private static Function<TaskContext, WindowHandler<String, Long>> emitCounts(Topic<String, String> output) {
