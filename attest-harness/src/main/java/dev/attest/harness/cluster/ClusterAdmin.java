@@ -2,6 +2,7 @@ package dev.attest.harness.cluster;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -20,6 +22,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -94,15 +97,30 @@ public final class ClusterAdmin {
 
     /** Lists the transactional IDs once every coordinator answers. Kafka omits those of an offline one without an error. */
     public static List<TransactionListing> listAllTransactions(Admin admin) {
+        return listAllTransactions(
+                () -> listCoordinatorIds(admin), () -> admin.listTransactions().all());
+    }
+
+    static List<TransactionListing> listAllTransactions(
+            Supplier<List<Integer>> coordinatorIds, Supplier<KafkaFuture<Collection<TransactionListing>>> request) {
         List<TransactionListing> listings = new ArrayList<>();
         waitUntil("a leader for each partition of " + TRANSACTION_LOG, () -> {
-            List<Integer> leaderIds = listCoordinatorIds(admin);
+            List<Integer> leaderIds = coordinatorIds.get();
             if (leaderIds.contains(Node.noNode().id())) {
                 return false;
             }
             listings.clear();
-            listings.addAll(getResult(admin.listTransactions().all()));
-            return leaderIds.equals(listCoordinatorIds(admin));
+            try {
+                listings.addAll(getResult(request.get()));
+            } catch (KafkaException e) {
+                // AllBrokersStrategy of kafka-clients 4.4.0 refuses the lookup of a broker that the cached metadata
+                // lacks.
+                if (String.valueOf(e.getMessage()).contains("Unexpected key set")) {
+                    throw new CoordinatorNotAvailableException("a broker has joined or left during the request", e);
+                }
+                throw e;
+            }
+            return leaderIds.equals(coordinatorIds.get());
         });
         return listings;
     }
