@@ -9,6 +9,7 @@ import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.PositionLostException;
 import dev.attest.log.Topics;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Request;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the commits of an application's changelog with blocking calls. It writes no barrier and takes no claim. */
 public final class ChangelogSource implements AutoCloseable {
     private static final int SPAN_FACTOR = 8;
+    private static final int MAX_READ_ATTEMPT_COUNT = 10;
 
     /** What a read does with a record that is not part of a commit record. */
     enum UnreadableRecords {
@@ -122,6 +124,31 @@ public final class ChangelogSource implements AutoCloseable {
 
     @Nullable
     CommittedRecord findLastCommit(int partition, long minimumEnd, UnreadableRecords unreadable) {
+        return retryAfterTruncation(
+                        partition, () -> Optional.ofNullable(searchLastCommit(partition, minimumEnd, unreadable)))
+                .orElse(null);
+    }
+
+    /**
+     * Calls {@code read} again if it has lost its position and the log start has advanced, as when a running owner
+     * truncates the changelog. Each call of {@code read} must determine its offsets anew.
+     */
+    public <T> T retryAfterTruncation(int partition, Supplier<T> read) {
+        long previousStart = 0;
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return read.get();
+            } catch (PositionLostException e) {
+                long logStart = getOffsets(partition).start();
+                if (logStart <= previousStart || attemptCount == MAX_READ_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                previousStart = logStart;
+            }
+        }
+    }
+
+    private @Nullable CommittedRecord searchLastCommit(int partition, long minimumEnd, UnreadableRecords unreadable) {
         OffsetRange range = getOffsets(partition);
         AtomicReference<@Nullable CommittedRecord> last = new AtomicReference<>();
         long endOffset = Math.max(minimumEnd, range.end());

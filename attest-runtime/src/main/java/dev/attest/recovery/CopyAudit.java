@@ -24,10 +24,11 @@ public final class CopyAudit {
     /** Waits for the markers of every commit that Kafka has confirmed, and then audits the copy. */
     public static Verdict auditAfterMarkers(
             TaskInspector inspector, ChangelogSource source, int partition, boolean isDeep) {
-        if (partition < source.getPartitionCount()) {
-            var unused = source.findLastCommitPoint(partition, source.fetchConfirmedEnd(partition));
+        if (partition >= source.getPartitionCount()) {
+            return auditCopy(inspector, source, partition, isDeep);
         }
-        return auditCopy(inspector, source, partition, isDeep);
+        var unused = source.findLastCommitPoint(partition, source.fetchConfirmedEnd(partition));
+        return source.retryAfterTruncation(partition, () -> auditCopy(inspector, source, partition, isDeep));
     }
 
     /** Audits the copy against the commits below the last stable offset. */

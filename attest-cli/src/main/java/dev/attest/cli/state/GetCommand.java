@@ -86,7 +86,7 @@ public final class GetCommand implements Callable<Integer> {
                 if (control != null) {
                     StaleStateCheck.requireLastCommit(source, control, partition);
                 }
-                KeyValueReplay replay = replayTotals(source, partition);
+                KeyValueReplay replay = source.retryAfterTruncation(partition, () -> replayTotals(source, partition));
                 CommittedState state = program.openCommittedState(replay, replay.getLastCommit());
                 SortedMap<String, Total> totals = Payments.readTotals(state, merchant);
                 if (!totals.isEmpty()) {

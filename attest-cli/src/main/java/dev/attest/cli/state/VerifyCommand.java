@@ -56,7 +56,9 @@ public final class VerifyCommand implements Callable<Integer> {
                         .map(partition -> addSharedHalt(
                                 CopyAudit.auditAfterMarkers(directory.createInspector(), source, partition, isDeep),
                                 () -> Optional.ofNullable(control.findHaltReason(partition))
-                                        .or(() -> Optional.ofNullable(audit.findHaltReason(partition)))))
+                                        .or(() -> source.retryAfterTruncation(
+                                                partition,
+                                                () -> Optional.ofNullable(audit.findHaltReason(partition))))))
                         .toList();
             }
         }
