@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.Directories;
 import dev.attest.harness.cluster.FreePorts;
 import dev.attest.harness.cluster.Installation;
@@ -22,6 +23,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -137,6 +145,50 @@ class CommandLineIT {
         assertThat(runAttest("check", SERVER_OPTION, "--output=unwritten", "--timeout=2s")
                         .requireExitCode(1))
                 .contains("MISSING");
+    }
+
+    /** A fence gives the producer a fatal error, as a paused broker can. */
+    @Test
+    void loadCommitsEachEventOnceAfterAFailedTransaction() {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", SERVER));
+                var consumer = new KafkaConsumer<>(
+                        Map.<String, Object>of("bootstrap.servers", SERVER, "isolation.level", "read_committed"),
+                        new StringDeserializer(),
+                        new StringDeserializer())) {
+            ClusterAdmin.createTopic(admin, "fenced", 1, Map.of());
+            TopicPartition partition = new TopicPartition("fenced", 0);
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            var load = CompletableFuture.supplyAsync(
+                    () -> runAttest(
+                            "load",
+                            SERVER_OPTION,
+                            "--input=fenced",
+                            "--count=500",
+                            "--rate=100",
+                            "--duplicates=0",
+                            "--transaction-size=10"),
+                    task -> new Thread(task).start());
+            await().atMost(TIMEOUT)
+                    .pollInSameThread()
+                    .until(() -> consumer.endOffsets(List.of(partition)).get(partition) > 0);
+            List<String> loadIds = ClusterAdmin.listAllTransactions(admin).stream()
+                    .map(TransactionListing::transactionalId)
+                    .filter(id -> id.startsWith("load-"))
+                    .toList();
+            ClusterAdmin.getResult(admin.fenceProducers(loadIds).all());
+
+            assertThat(load.join().requireExitCode(0)).contains("Committed 500 events");
+            long endOffset = ClusterAdmin.getResult(admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                            .partitionResult(partition))
+                    .offset();
+            List<String> values = new ArrayList<>();
+            await().atMost(TIMEOUT).pollInSameThread().until(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+                return consumer.position(partition) >= endOffset;
+            });
+            assertThat(values).hasSize(500).doesNotHaveDuplicates();
+        }
     }
 
     @Test

@@ -1,23 +1,30 @@
 package dev.attest.harness.load;
 
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.FailoverSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
     public record Report(long committedCount, long abortedCount, long nextIndex, Duration elapsed) {}
 
     private static final int MAX_BLOCK_SIZE = 1000;
+    private static final int MAX_TRANSACTION_ATTEMPT_COUNT = 5;
 
     private final LoadSettings settings;
     private final PaymentSource source;
@@ -94,11 +102,8 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     private void runSender() {
-        try (Producer<byte[], byte[]> producer = createProducer()) {
-            producer.partitionsFor(settings.topic);
-            if (settings.transactionSize > 0) {
-                producer.initTransactions();
-            }
+        try (Sender sender = new Sender()) {
+            sender.initializeProducer();
             startNanos.compareAndSet(0, System.nanoTime());
             while (!isStopRequested && failure.get() == null) {
                 long first = claimedCount.getAndAdd(blockSize);
@@ -108,9 +113,9 @@ public final class LoadGenerator implements AutoCloseable {
                 waitUntilDue(first);
                 int count = (int) Math.min(blockSize, settings.eventCount - first);
                 if (settings.transactionSize > 0) {
-                    sendTransaction(producer, settings.firstIndex + first, count);
+                    sender.sendTransaction(settings.firstIndex + first, count);
                 } else {
-                    sendEvents(producer, settings.firstIndex + first, count);
+                    sendEvents(sender.producer, settings.firstIndex + first, count, this::recordAcknowledgement);
                 }
             }
         } catch (RuntimeException e) {
@@ -126,26 +131,100 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    private void sendTransaction(Producer<byte[], byte[]> producer, long firstIndex, int count) {
-        producer.beginTransaction();
-        sendEvents(producer, firstIndex, count);
-        if (new SplittableRandom(settings.workload.seed() + firstIndex).nextDouble() < settings.abortShare) {
+    /** One thread's producer. Kafka's client cannot continue after some errors of a transaction, so it is then replaced. */
+    private final class Sender implements AutoCloseable {
+        private final String transactionalId = "load-" + UUID.randomUUID();
+        private Producer<byte[], byte[]> producer = createProducer(transactionalId);
+
+        void initializeProducer() {
+            producer.partitionsFor(settings.topic);
+            if (settings.transactionSize > 0) {
+                producer.initTransactions();
+            }
+        }
+
+        void sendTransaction(long firstIndex, int count) {
+            boolean isAborted =
+                    new SplittableRandom(settings.workload.seed() + firstIndex).nextDouble() < settings.abortShare;
+            for (int attemptCount = 1; ; attemptCount++) {
+                RecordMetadata record = null;
+                try {
+                    record = writeTransaction(firstIndex, count);
+                    if (isAborted) {
+                        producer.abortTransaction();
+                    } else {
+                        producer.commitTransaction();
+                    }
+                    break;
+                } catch (KafkaException e) {
+                    if (attemptCount == MAX_TRANSACTION_ATTEMPT_COUNT) {
+                        throw e;
+                    }
+                }
+                // The initialization ends the transaction of the former producer.
+                producer.close(Duration.ZERO);
+                producer = createProducer(transactionalId);
+                initializeProducer();
+                if (record != null && (isAborted || isCommitted(record))) {
+                    break;
+                }
+            }
+            acknowledgedCount.add(count);
+            abortedCount.add(isAborted ? count : 0);
+        }
+
+        /** Begins a transaction, and returns one of its records once Kafka has acknowledged all of them. */
+        private RecordMetadata writeTransaction(long firstIndex, int count) {
+            AtomicReference<@Nullable RecordMetadata> record = new AtomicReference<>();
+            AtomicReference<@Nullable Exception> sendFailure = new AtomicReference<>();
+            producer.beginTransaction();
+            sendEvents(producer, firstIndex, count, (metadata, error) -> {
+                record.set(metadata);
+                sendFailure.compareAndSet(null, error);
+            });
             producer.flush();
-            producer.abortTransaction();
-            abortedCount.add(count);
-        } else {
-            producer.commitTransaction();
+            Exception error = sendFailure.get();
+            if (error != null) {
+                throw new KafkaException(error.getMessage(), error);
+            }
+            return Objects.requireNonNull(record.get());
+        }
+
+        @Override
+        public void close() {
+            producer.close();
         }
     }
 
-    private void sendEvents(Producer<byte[], byte[]> producer, long firstIndex, int count) {
-        Callback callback = (metadata, error) -> {
-            if (error == null) {
-                acknowledgedCount.increment();
-            } else {
-                failure.compareAndSet(null, error);
-            }
-        };
+    /** Waits for the marker of the transaction that has written {@code record}. */
+    private boolean isCommitted(RecordMetadata record) {
+        Map<String, Object> properties = FailoverSettings.addDefaults(settings.clientProperties);
+        properties.put("isolation.level", "read_committed");
+        properties.put("auto.offset.reset", "none");
+        TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+        AtomicBoolean isVisible = new AtomicBoolean();
+        try (var consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, record.offset());
+            ClusterAdmin.waitUntil("the transaction marker after " + record, () -> {
+                for (var fetched : consumer.poll(Duration.ofMillis(100))) {
+                    isVisible.compareAndSet(false, fetched.offset() == record.offset());
+                }
+                return consumer.position(partition) > record.offset();
+            });
+        }
+        return isVisible.get();
+    }
+
+    private void recordAcknowledgement(RecordMetadata metadata, @Nullable Exception error) {
+        if (error == null) {
+            acknowledgedCount.increment();
+        } else {
+            failure.compareAndSet(null, error);
+        }
+    }
+
+    private void sendEvents(Producer<byte[], byte[]> producer, long firstIndex, int count, Callback callback) {
         for (long index = firstIndex; index < firstIndex + count; index++) {
             PaymentSource.Event event = source.createEvent(index);
             long timestampMs = settings.eventTime.applyAsLong(index);
@@ -154,7 +233,7 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    private Producer<byte[], byte[]> createProducer() {
+    private Producer<byte[], byte[]> createProducer(String transactionalId) {
         boolean isRateLimited = Double.isFinite(settings.eventsPerSecond);
         Map<String, Object> properties = new HashMap<>();
         properties.put("linger.ms", isRateLimited ? 5 : 50);
@@ -168,7 +247,7 @@ public final class LoadGenerator implements AutoCloseable {
         properties.put("retry.backoff.max.ms", 100);
         properties.put("delivery.timeout.ms", 300_000);
         if (settings.transactionSize > 0) {
-            properties.put("transactional.id", "load-" + UUID.randomUUID());
+            properties.put("transactional.id", transactionalId);
         }
         properties.putAll(FailoverSettings.addDefaults(settings.clientProperties));
         return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
