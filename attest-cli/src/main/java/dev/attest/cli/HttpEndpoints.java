@@ -3,7 +3,9 @@ package dev.attest.cli;
 import dev.attest.config.ConfigurationException;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -40,6 +42,7 @@ public final class HttpEndpoints implements AutoCloseable {
     private static final int MAX_CONNECTION_COUNT = 4_096;
     private static final long IDLE_TIMEOUT_MS = 30_000;
     private static final long IDLE_TIMEOUT_AT_LIMIT_MS = 500;
+    private static final String ENCODING_ERROR = "the query is not percent-encoded UTF-8";
 
     private final Server server = new Server(new QueuedThreadPool(MAX_THREAD_COUNT, 2));
     private final ServerConnector connector;
@@ -133,20 +136,28 @@ public final class HttpEndpoints implements AutoCloseable {
         }
         // The server has replaced each unescaped byte that is not UTF-8 with U+FFFD.
         if (query.indexOf('\uFFFD') >= 0) {
-            throw new IllegalArgumentException("the query is not percent-encoded UTF-8");
+            throw new IllegalArgumentException(ENCODING_ERROR);
         }
-        UrlEncoded.decodeUtf8To(
-                query,
-                0,
-                query.length(),
-                (name, value) -> {
-                    if (parameters.put(name, value) != null) {
-                        throw new IllegalArgumentException("parameter " + name + " is repeated");
-                    }
-                },
-                /* allowBadPercent= */ false,
-                /* allowBadUtf8= */ false,
-                /* allowTruncatedUtf8= */ false);
+        List<String> repeatedNames = new ArrayList<>();
+        try {
+            UrlEncoded.decodeUtf8To(
+                    query,
+                    0,
+                    query.length(),
+                    (name, value) -> {
+                        if (parameters.put(name, value) != null) {
+                            repeatedNames.add(name);
+                        }
+                    },
+                    /* allowBadPercent= */ false,
+                    /* allowBadUtf8= */ false,
+                    /* allowTruncatedUtf8= */ false);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(ENCODING_ERROR, e);
+        }
+        if (!repeatedNames.isEmpty()) {
+            throw new IllegalArgumentException("parameter " + repeatedNames.get(0) + " is repeated");
+        }
         return parameters;
     }
 

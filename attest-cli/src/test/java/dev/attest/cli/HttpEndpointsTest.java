@@ -67,16 +67,27 @@ class HttpEndpointsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"caf%C3%A9,200", "caf%EF%BF%BD,200", "caf%E9,400", "caf%E9x,400", "caf\u00e9,400", "%ED%A0%80,400"})
+    @CsvSource({
+        "caf%C3%A9,200",
+        "caf%EF%BF%BD,200",
+        "caf%E9,400",
+        "caf%E9x,400",
+        "caf\u00e9,400",
+        "%ED%A0%80,400",
+        "%zz,400"
+    })
     void parameterThatIsNotUtf8IsRefused(String value, int expectedStatus) throws IOException {
         try (HttpEndpoints endpoints = new HttpEndpoints("127.0.0.1", 0)) {
             endpoints.serve(Map.of("/", () -> Response.createText(200, "")));
             try (Socket client = new Socket(InetAddress.getLoopbackAddress(), endpoints.getPort())) {
                 client.getOutputStream()
-                        .write(("GET /?merchant=" + value + " HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                        .write(("GET /?merchant=" + value + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
                                 .getBytes(StandardCharsets.ISO_8859_1));
 
-                assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 " + expectedStatus);
+                assertThat(client.getInputStream().readAllBytes())
+                        .asString()
+                        .startsWith("HTTP/1.1 " + expectedStatus)
+                        .endsWith(expectedStatus == 400 ? "the query is not percent-encoded UTF-8\n" : "\n");
             }
         }
     }
