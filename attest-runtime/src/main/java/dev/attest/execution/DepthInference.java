@@ -77,6 +77,7 @@ final class DepthInference {
         }
         if (needsMergeDepths) {
             // Only factories have run so far, so all tasks and executions get the same result.
+            lookups.raiseSharingStages(this::findStaticSourceDepth);
             depths.setMergeDepths(
                     topic -> lookups.inferMergeDepth(lookups.getProcessor(topic), this::findStaticSourceDepth));
             needsMergeDepths = false;

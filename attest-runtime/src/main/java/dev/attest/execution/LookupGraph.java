@@ -27,6 +27,9 @@ final class LookupGraph {
         private final Set<String> storeNames = new TreeSet<>();
         private final Set<String> outputTopics = new HashSet<>();
 
+        /** The depth that {@link #raiseSharingStages} has given this stage. */
+        private int raisedDepth = UNKNOWN_DEPTH;
+
         private Caller(String name, boolean isHandler) {
             this.name = name;
             this.isHandler = isHandler;
@@ -131,8 +134,46 @@ final class LookupGraph {
         } else if (!caller.isHandler) {
             depth++;
         }
+        depth = Math.max(depth, caller.raisedDepth);
         visitedDepths.put(caller, depth);
         return depth;
+    }
+
+    /**
+     * Gives the depth of each stage with writers of different depths to the stages that share a store with it, also through
+     * other callers. Raises none of them unless all can have that depth ({@code journal/raised-stage-and-shared-store.md}).
+     */
+    void raiseSharingStages(ToIntFunction<String> sourceDepths) {
+        for (Caller stage : processors.values()) {
+            int depth = inferDepth(stage, sourceDepths);
+            boolean hasLowerWriter = listWriters(stage).stream()
+                    .mapToInt(writer -> inferDepth(writer, sourceDepths))
+                    .anyMatch(writerDepth -> writerDepth != UNKNOWN_DEPTH && writerDepth < depth - 1);
+            Set<Caller> callers = new HashSet<>();
+            collectSharingCallers(stage, callers);
+            if (hasLowerWriter && callers.stream().allMatch(caller -> canHaveDepth(caller, depth, sourceDepths))) {
+                callers.stream().filter(caller -> !caller.isHandler).forEach(caller -> caller.raisedDepth = depth);
+            }
+        }
+    }
+
+    private void collectSharingCallers(Caller caller, Set<Caller> callers) {
+        if (callers.add(caller)) {
+            listCallers(other -> !Collections.disjoint(other.storeNames, caller.storeNames))
+                    .forEach(other -> collectSharingCallers(other, callers));
+        }
+    }
+
+    /** A source has a fixed depth, and a raised caller would also raise each stage that it writes to. */
+    private boolean canHaveDepth(Caller caller, int depth, ToIntFunction<String> sourceDepths) {
+        if (!caller.isHandler
+                && (sourceDepths.applyAsInt(caller.name) != UNKNOWN_DEPTH
+                        || isReachable(caller, caller, new HashSet<>()))) {
+            return false;
+        }
+        int currentDepth = inferDepth(caller, sourceDepths);
+        return currentDepth == depth
+                || (currentDepth < depth && Collections.disjoint(caller.outputTopics, processors.keySet()));
     }
 
     /**
@@ -140,6 +181,9 @@ final class LookupGraph {
      * Returns 0 if that would separate it from a processor or handler with which it shares a store.
      */
     int inferMergeDepth(Caller stage, ToIntFunction<String> sourceDepths) {
+        if (stage.raisedDepth != UNKNOWN_DEPTH) {
+            return stage.raisedDepth;
+        }
         int writerDepth = listWriters(stage).stream()
                 .mapToInt(writer -> inferDepth(writer, sourceDepths))
                 .reduce(UNKNOWN_DEPTH, Math::max);

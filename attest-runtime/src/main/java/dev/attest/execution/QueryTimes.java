@@ -49,12 +49,12 @@ final class QueryTimes {
     }
 
     /**
-     * If a new version has changed {@code value}, each store gets the highest depth that its writer can have.
+     * If a new version has changed {@code value} or raised a source, each store gets the highest depth that its writer can have.
      *
      * @param maxSourceDepth the highest depth of a source that had depth 0
      */
     void setMaxDepth(int value, int maxSourceDepth) {
-        if (value != maxDepth) {
+        if (value != maxDepth || maxSourceDepth > 0) {
             for (Store store : stores.values()) {
                 store.depth = store.depth == 0 ? maxSourceDepth : value;
                 store.isProvisional = store.depth > 0;
@@ -66,7 +66,8 @@ final class QueryTimes {
     /** Lowers a provisional depth to {@code depth}, because the callers that share a store have one depth. */
     void recordRead(String storeName, int depth) {
         Store store = stores.get(storeName);
-        if (store != null && store.isProvisional) {
+        // A store above depth 1 can belong to a stage, whose renewals a source that reads it has overtaken.
+        if (store != null && store.isProvisional && (depth > 0 || (store.depth == 1 && maxDepth > 1))) {
             store.depth = Math.min(store.depth, depth);
         }
     }

@@ -141,8 +141,15 @@ final class Scheduler {
      * No handler is due before the call. Returns the result of {@link #runNextDue}.
      */
     boolean advanceTime(long targetMs) {
-        scope.getTime().setStreamTimeMs(Math.min(targetMs, findNextHandlerTimeMs()));
-        return runNextDue();
+        TaskTime time = scope.getTime();
+        long timeMs = Math.min(targetMs, findNextHandlerTimeMs());
+        time.setRevertTimeMs(clocks.getDepth() == 0 ? Math.min(time.getStreamTimeMs(), timeMs - 1) : -1);
+        time.setStreamTimeMs(timeMs);
+        try {
+            return runNextDue();
+        } finally {
+            time.setRevertTimeMs(-1);
+        }
     }
 
     /** Returns the time of the first timer or window of the depths up to the current one, or {@link Long#MAX_VALUE}. */

@@ -74,10 +74,15 @@ final class SourceCalls {
 
     /** {@code input} is null outside a record's call. A discarded call runs to its end, which shows its other lookups. */
     void recordLookup(String storeName, @Nullable InputChecks input) {
-        if (tableDepth.recordLookup(
-                        storeName, input, scope.getTime().getClocks().getDepth())
-                && scheduler != null
-                && input != null) {
+        if (!tableDepth.recordLookup(
+                storeName, input, scope.getTime().getClocks().getDepth())) {
+            return;
+        }
+        if (input == null && scope.getTime().revertStreamTime()) {
+            // The handler becomes due again after the earlier rows.
+            requiredTimeMs = NO_TIME;
+            var unused = scope.getTransaction().interruptCall(repetition);
+        } else if (input != null && scheduler != null) {
             var unused = scope.getTransaction().interruptCall(repetition);
         }
     }

@@ -50,6 +50,7 @@ final class StageBuffer {
     private final int depth;
     private final DueQueue records;
     private long maxTimeMs = -1;
+    private long maxDueTimeMs = -1;
 
     StageBuffer(KeyValueBuffer store, TopicPartition partition, int depth) {
         this.store = store;
@@ -100,6 +101,7 @@ final class StageBuffer {
         byte[] key = encodeKey(RECORD_KEY, dueTimeMs > 0 ? fields : Arrays.copyOf(fields, DUE_TIME_FIELD));
         store.put(encodeKey(LAST_ADDED_KEY), key);
         records.put(key, value);
+        maxDueTimeMs = Math.max(getMaxDueTimeMs(), dueTimeMs);
         store.put(encodeKey(SOURCE_KEY, taskId), key);
         if (readMergeTimeMs(key) > getMaxTimeMs()) {
             maxTimeMs = readMergeTimeMs(key);
@@ -126,6 +128,15 @@ final class StageBuffer {
             maxTimeMs = readMergeTimeMs(store.get(encodeKey(MAX_TIME_KEY)));
         }
         return maxTimeMs;
+    }
+
+    /** Returns the largest due time among the records that this execution has added and the last one before them, or 0. */
+    long getMaxDueTimeMs() {
+        if (maxDueTimeMs < 0) {
+            byte[] key = store.get(encodeKey(MAX_TIME_KEY));
+            maxDueTimeMs = key == null ? 0 : readDueTimeMs(key);
+        }
+        return maxDueTimeMs;
     }
 
     FetchedRecords readFirst() {

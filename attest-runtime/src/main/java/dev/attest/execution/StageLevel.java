@@ -78,11 +78,15 @@ final class StageLevel {
         return processedOffsets.get(stageIndex);
     }
 
-    /** Returns the largest stream time that a buffered or waiting record will cause, or 0. */
+    /**
+     * Returns the largest stream time that a buffered or waiting record will cause, or 0. In an untimed stage only a due time
+     * counts: the writing task has reached it, and the barrier must wait for the other tasks' handlers of that time.
+     */
     long getBufferedTimeMs() {
         return stages.stream()
-                .filter(stage -> stage.input().getMode() != InputMode.UNTIMED)
-                .mapToLong(stage -> stage.buffer().getMaxTimeMs())
+                .mapToLong(stage -> stage.input().getMode() == InputMode.UNTIMED
+                        ? stage.buffer().getMaxDueTimeMs()
+                        : stage.buffer().getMaxTimeMs())
                 .reduce(requestedTimeMs, Math::max);
     }
 
@@ -191,7 +195,7 @@ final class StageLevel {
         return 1;
     }
 
-    private void endCycle() {
+    void endCycle() {
         cycle = null;
         hasPassedBarrier = false;
     }

@@ -301,6 +301,8 @@ final class StageOrder {
         if (wereTablesAtDepth0 != tableDepth.isAtDepth0()) {
             wereTablesAtDepth0 = tableDepth.isAtDepth0();
             inference.invalidateDepths();
+            // A barrier that has passed did not wait for the tables.
+            levels.get(0).endCycle();
         }
         if (!inference.runStep(dueWork)) {
             return false;

@@ -36,6 +36,9 @@ public final class TaskTime {
     /** Like {@link #pendingTimeMs}, with the current record; 0 in a handler. */
     private long minVisibleTimeMs;
 
+    /** See {@link #setRevertTimeMs}. */
+    private long revertTimeMs = NONE;
+
     private Runnable ownTimeCheck = () -> {};
     private @Nullable InputQueue replayedInput;
 
@@ -104,6 +107,19 @@ public final class TaskTime {
 
     void setStreamTimeMs(long timeMs) {
         clocks.setTimeMs(timeMs);
+    }
+
+    /** Sets the time to which {@link #revertStreamTime} returns. A negative {@code timeMs} forbids that. */
+    void setRevertTimeMs(long timeMs) {
+        revertTimeMs = timeMs;
+    }
+
+    /** Undoes the advance that made the current handler due, unless an earlier call has seen it. Returns whether it did. */
+    boolean revertStreamTime() {
+        if (revertTimeMs >= 0) {
+            setStreamTimeMs(revertTimeMs);
+        }
+        return revertTimeMs >= 0;
     }
 
     long getWriteTimeMs() {
@@ -233,7 +249,7 @@ public final class TaskTime {
 
         /** Returns the time as of which the current call sees the entries. A read changes no later call's view. */
         long getReadTimeMs() {
-            if (transaction != null && clocks.getDepth() > 0) {
+            if (transaction != null && clocks.getMaxDepth() > 0) {
                 queryTimes.recordRead(storeName, clocks.getDepth());
             }
             return isOwn() && transaction != null ? Math.max(ownTimeMs, getCallTimeMs()) : getTimeMs();

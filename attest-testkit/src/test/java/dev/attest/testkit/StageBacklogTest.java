@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -512,6 +513,219 @@ class StageBacklogTest {
 
         assertThat(readValues(driver)).containsExactly("event row5");
         assertThat(writeTimesMs).containsExactly(5_500L, 5_500L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,0", "true,2", "false,0", "false,2"})
+    void stageIsRaisedWithTheStagesThatShareItsStores(boolean joinsInHandler, int mergedRecordCount) {
+        WindowSpec<String, Long> sums = createWindows("sums", 5);
+        Topic<String, String> mergedInput = Fixtures.createTopic("merged");
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(ROWS, InputMode.UNTIMED, Processors.forward(STAGE))
+                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(SECOND_STAGE))
+                .addInput(mergedInput, InputMode.MERGED, Processors.forward(SECOND_STAGE))
+                .addRepartition(STAGE, task -> {
+                    var table = task.getKeyValueStore(TABLE);
+                    return record -> table.put(record.requireKey(), record.getValue());
+                })
+                .addRepartition(SECOND_STAGE, task -> {
+                    var windows = task.getWindowStore(sums);
+                    var table = joinsInHandler ? null : task.getKeyValueStore(TABLE);
+                    return record -> {
+                        if (table == null || ("row" + record.getTimestampMs() / 1_000).equals(table.get("key"))) {
+                            windows.update("key", record.getTimestampMs(), () -> 0L, count -> count + 1);
+                        }
+                    };
+                })
+                .addWindows(sums, task -> {
+                    var table = joinsInHandler ? task.getKeyValueStore(TABLE) : null;
+                    var output = task.getOutput(OUTPUT);
+                    return (key, window, count) -> output.emit(key, count + (table == null ? "" : table.get(key)));
+                })
+                .build());
+
+        sendRowsAndEvents(driver, 500);
+        for (int index = 0; index < mergedRecordCount; index++) {
+            driver.send(mergedInput, "key", "", index * 1_000L + 700);
+        }
+
+        assertThat(readValues(driver)).containsExactly((10 + mergedRecordCount) + (joinsInHandler ? "row14" : ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void queryFollowsTheWriterOfAStoreAfterAVersionRaisesASource(boolean isWriterRaised) {
+        KeyValueSpec<String, String> sessions = createExpiringStore("sessions");
+        BiFunction<InputMode, InputMode, ApplicationBuilder> createVersion = (writerMode, otherMode) -> createBuilder()
+                .addStore(sessions)
+                .addInput(ROWS, otherMode, task -> record -> {})
+                .addInput(INPUT, writerMode, task -> record -> {
+                    var store = task.getKeyValueStore(sessions);
+                    if (record.requireValue().equals("login")) {
+                        store.put("key", "active");
+                    } else {
+                        task.getOutput(OUTPUT).emit(null, "" + store.get("key"));
+                    }
+                })
+                .addRepartition(STAGE, Processors.forward(OUTPUT));
+        ApplicationBuilder former = createVersion.apply(InputMode.MERGED, InputMode.MERGED);
+        if (isWriterRaised) {
+            // Both versions then have the same highest depth.
+            former.addRepartition(SECOND_STAGE, Processors.forward(OUTPUT));
+        }
+        Application changed = (isWriterRaised
+                        ? createVersion.apply(InputMode.MERGED, InputMode.UNMERGED)
+                        : createVersion.apply(InputMode.UNMERGED, InputMode.MERGED))
+                .build();
+        Deployment deployment = new Deployment(
+                1,
+                "input",
+                "rows",
+                "output",
+                STAGE.resolveName(TestDriver.APPLICATION_ID),
+                SECOND_STAGE.resolveName(TestDriver.APPLICATION_ID));
+        long startMs = deployment.scheduler.getEpochMs();
+        deployment.deploy(
+                createVersion.apply(InputMode.MERGED, InputMode.MERGED).build(), 0);
+        deployment.deploy(former.build(), 0);
+        deployment.sendToAll("input", "login", startMs);
+        deployment.settle();
+        deployment.deploy(changed, 0);
+        deployment.scheduler.runFor(120_000);
+        deployment.killWorker(0);
+        deployment.sendToAll("input", isWriterRaised ? "login" : "read", startMs + (isWriterRaised ? 8_000 : 16_000));
+        deployment.sendToAll("rows", "", startMs + 16_000);
+        deployment
+                .cluster
+                .getPartition(new TopicPartition(isWriterRaised ? "rows" : "input", 1))
+                .beginOutage();
+        deployment.deploy(changed, 0);
+        assertThat(deployment.readValues("output", 0)).isEqualTo(isWriterRaised ? List.of() : List.of("null"));
+
+        ApplicationProgram program = new ApplicationProgram(changed, TestDriver.APPLICATION_ID);
+        var answer = deployment
+                .getWorker(0)
+                .readCommitted(
+                        0,
+                        (reader, commit) -> program.readCommittedState(
+                                reader,
+                                commit,
+                                state -> "" + state.getKeyValueStore(sessions).get("key")));
+        deployment.settle();
+
+        assertThat(answer.getNow("no answer")).isEqualTo(isWriterRaised ? "active" : "null");
+    }
+
+    @Test
+    void untimedStagesWaitForTheSameWindowOfEveryTask() {
+        WindowSpec<String, Long> views = createWindows("views", 0);
+        WindowSpec<String, Long> clicks = createWindows("clicks", 0);
+        TestDriver driver = new TestDriver(
+                createBuilder()
+                        .addInput(ROWS, InputMode.MERGED, countRecords(views))
+                        .addInput(INPUT, InputMode.MERGED, countRecords(clicks))
+                        .addWindows(views, emitCounts(STAGE))
+                        .addWindows(clicks, emitCounts(SECOND_STAGE))
+                        .addOutput(STAGE)
+                        .addOutput(SECOND_STAGE)
+                        .addInput(
+                                STAGE,
+                                InputMode.UNTIMED,
+                                task -> record ->
+                                        task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))
+                        .addInput(SECOND_STAGE, InputMode.UNTIMED, joinTable(OUTPUT))
+                        .build(),
+                3);
+        int receiver = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), 3);
+
+        for (int index = 0; index < 4; index++) {
+            for (int count = 0; count <= index; count++) {
+                driver.sendToPartition(INPUT, (receiver + 1) % 3, "key", "", index * 10_000L + 6_000);
+                driver.processInput();
+                driver.sendToPartition(ROWS, (receiver + 2) % 3, "key", "", index * 10_000L + 6_000);
+            }
+        }
+
+        assertThat(readValues(driver)).containsExactly("1 1", "2 2", "3 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void backdatedRecordOfATimerKeepsItsOrderOfEmission(boolean isBacklog) {
+        TimerSpec<String> timers = TimerSpec.of("timers", Serdes.String());
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(ROWS, InputMode.MERGED, Processors.materialize(TABLE))
+                .addInput(
+                        INPUT,
+                        InputMode.MERGED,
+                        task -> record -> task.getTimers(timers).schedule(record.requireKey(), 5_000))
+                .addTimers(
+                        timers,
+                        task -> (key, timeMs) ->
+                                task.getOutput(STAGE).emit("key", key, key.equals("b") ? timeMs : 0, List.of()))
+                .addRepartition(STAGE, joinTable(OUTPUT))
+                .build());
+
+        List.of("a", "b", "c").forEach(key -> driver.send(INPUT, key, "", 0));
+        for (int index = 0; index < 8; index++) {
+            driver.send(ROWS, "key", "row" + index, index * 1_000L);
+            if (!isBacklog) {
+                driver.processInput();
+            }
+        }
+
+        assertThat(readValues(driver)).containsExactly("a row4", "b row5", "c row5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UNTIMED,0,true",
+        "UNTIMED,1,true",
+        "UNMERGED,0,true",
+        "UNMERGED,1,true",
+        "UNTIMED,0,false",
+        "UNMERGED,1,false"
+    })
+    void firstHandlerCallAfterEachStartReadsTheDeclaredTableOfItsTime(
+            InputMode mode, int laterPartition, boolean usesTimer) {
+        TimerSpec<String> timers = TimerSpec.of("timers", Serdes.String());
+        WindowSpec<String, Long> counts = createWindows("counts", 0);
+        TestDriver driver = new TestDriver(
+                createBuilder()
+                        .addInput(
+                                ROWS,
+                                InputMode.MERGED,
+                                Processors.declareTable(task ->
+                                        record -> task.getKeyValueStore(TABLE).put("key", record.getValue())))
+                        .addInput(INPUT, mode, task -> record -> {
+                            if (record.requireValue().equals("timer")) {
+                                task.getTimers(timers).schedule("key", record.getTimestampMs() + 10_000);
+                            } else if (record.requireValue().equals("window")) {
+                                countRecords(counts).apply(task).process(record);
+                            }
+                            task.getOutput(STAGE).emit("key", "");
+                        })
+                        .addRepartition(STAGE, task -> record -> {})
+                        .addTimers(
+                                timers,
+                                task -> (key, timeMs) -> task.getOutput(OUTPUT)
+                                        .emit(key, task.getKeyValueStore(TABLE).get(key)))
+                        .addWindows(
+                                counts,
+                                task -> (key, window, count) -> task.getOutput(OUTPUT)
+                                        .emit(key, task.getKeyValueStore(TABLE).get(key)))
+                        .build(),
+                2);
+
+        for (long startMs = 100_000; startMs <= 200_000; startMs += 100_000) {
+            driver.sendToPartition(INPUT, 0, "key", usesTimer ? "timer" : "window", startMs);
+            driver.sendToPartition(ROWS, 0, "key", "earlier", startMs + 9_999);
+            driver.sendToPartition(ROWS, 0, "key", "later", startMs + 10_000);
+            driver.sendToPartition(INPUT, laterPartition, "key", "", startMs + 60_000);
+
+            assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("earlier");
+            driver.crashAndRecover();
+        }
     }
 
     private static void sendRows(TestDriver driver) {

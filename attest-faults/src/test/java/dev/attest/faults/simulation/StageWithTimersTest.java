@@ -236,8 +236,17 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("row that the timer reads")
     void firstHandlerCallThatLooksUpADeclaredTableFindsItsRows() {
+        assertTimerFindsTheRowOfADeclaredTable(List.of("key"));
+    }
+
+    @Test
+    @KnownBug("row that the timer reads")
+    void secondHandlerCallOfADueTimeThatLooksUpADeclaredTableFindsItsRows() {
+        assertTimerFindsTheRowOfADeclaredTable(List.of("ignored", "key"));
+    }
+
+    private static void assertTimerFindsTheRowOfADeclaredTable(List<String> timerKeys) {
         TestDriver driver = new TestDriver(Application.builder()
                 .addStore(TABLE)
                 .addOutput(OUTPUT)
@@ -247,17 +256,19 @@ class StageWithTimersTest {
                         Processors.declareTable(
                                 task -> record -> task.getKeyValueStore(TABLE).put("key", record.getValue())))
                 .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
-                    task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000);
+                    timerKeys.forEach(key -> task.getTimers(TIMERS).schedule(key, record.getTimestampMs() + 30_000));
                     task.getOutput(STAGE).emit("key", "");
                 })
                 .addRepartition(STAGE, task -> record -> {})
-                .addTimers(
-                        TIMERS,
-                        task -> (key, timeMs) -> task.getOutput(OUTPUT)
+                .addTimers(TIMERS, task -> (key, timeMs) -> {
+                    if (!key.equals("ignored")) {
+                        task.getOutput(OUTPUT)
                                 .emit(
                                         key,
                                         String.valueOf(
-                                                task.getKeyValueStore(TABLE).get(key))))
+                                                task.getKeyValueStore(TABLE).get(key)));
+                    }
+                })
                 .build());
         driver.send(INPUT, "key", "", 1);
         driver.send(ROWS, "key", "row", 5_000);
