@@ -14,7 +14,7 @@ public interface WindowedSet<K, M> {
 
     /**
      * Adds an absent pair that was first seen at {@code timestampMs}, or at the stream time if that is earlier. Returns
-     * false if the pair is present or the timestamp has expired.
+     * false if the pair is present or the timestamp has expired, also under a former, shorter window.
      */
     boolean add(K key, M member, long timestampMs);
 

@@ -10,9 +10,11 @@ import dev.attest.api.TaskContext;
 import dev.attest.api.WindowedSet;
 import dev.attest.api.WindowedSetSpec;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An ID is added unless it is present or expired. A total is an opening balance: it is added to what live payments
  * have contributed and replaces any earlier opening balance, so the outcome does not depend on their order. A
- * total without an exact result is not applied, which the {@link ImportLedger} tells the command.
+ * row without an exact result is not applied, which the {@link ImportLedger} tells the command.
  */
 final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Visitor {
     private static final Logger LOG = LoggerFactory.getLogger(ImportProcessor.class);
@@ -40,12 +42,17 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final PartitionCheck partitionCheck;
     private final Predicate<byte[]> hasTotal;
     private final List<Runnable> additions = new ArrayList<>();
+    private final TaskContext task;
+    private final long windowSeconds;
     private long batchOffset;
+    private long latestRefusedIdMs;
     private long deferredTimeMs;
 
     ImportProcessor(
             TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Partitioner partitioner, Handover handover) {
+        this.task = task;
         this.handover = handover;
+        windowSeconds = seenIdsSpec.window().toSeconds();
         this.partitioner = partitioner;
         partitionCheck = task.getPartitionCheck();
         seenIds = task.getWindowedSet(seenIdsSpec);
@@ -80,8 +87,15 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
             updateLedger(ledger -> ledger.withMarkerOffset(batchOffset));
         }
         deferredTimeMs = 0;
+        latestRefusedIdMs = -1;
         ImportBatch.visitEntries(record.requireValue(), this);
         applyAdditions();
+        if (latestRefusedIdMs >= 0) {
+            recordRefusal(
+                    "IDs with timestamps up to " + Instant.ofEpochMilli(latestRefusedIdMs)
+                            + " were not added, because that time has expired under a former, shorter window. Give them a"
+                            + " timestamp inside that window, from which they then expire, or remove them, and run the import again");
+        }
         if (deferredTimeMs > 0) {
             updateLedger(ledger -> ledger.withDeferredTimeMs(deferredTimeMs));
         }
@@ -99,12 +113,12 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     @Override
     public void visitId(byte[] merchant, byte[] paymentId, long timestampMs) {
-        enqueueId(merchant, paymentId, () -> seenIds.add(merchant, paymentId, timestampMs));
+        enqueueId(merchant, paymentId, timestampMs, () -> seenIds.add(merchant, paymentId, timestampMs));
     }
 
     @Override
     public void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs) {
-        enqueueId(merchant, paymentId, () -> seenIds.restorePair(merchant, paymentId, timestampMs));
+        enqueueId(merchant, paymentId, timestampMs, () -> seenIds.restorePair(merchant, paymentId, timestampMs));
     }
 
     @Override
@@ -113,10 +127,16 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         deferredTimeMs = Math.max(deferredTimeMs, timestampMs);
     }
 
-    private void enqueueId(byte[] merchant, byte[] paymentId, Runnable addition) {
+    private void enqueueId(byte[] merchant, byte[] paymentId, long timestampMs, BooleanSupplier addition) {
         addMerchant(merchant);
         seenIds.prefetch(merchant, paymentId);
-        additions.add(addition);
+        additions.add(() -> {
+            if (!addition.getAsBoolean()
+                    && task.getStreamTimeMs() / 1000 - timestampMs / 1000 <= windowSeconds
+                    && !seenIds.contains(merchant, paymentId)) {
+                latestRefusedIdMs = Math.max(latestRefusedIdMs, timestampMs);
+            }
+        });
         if (additions.size() == MAX_PREFETCH_COUNT) {
             applyAdditions();
         }
@@ -154,7 +174,11 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         if (cause == null) {
             Total current = Objects.requireNonNullElse(totals.get(key), Total.ZERO);
             try {
-                totals.put(key, next.replaceContribution(current, previous));
+                Total updated = next.replaceContribution(current, previous);
+                // An opening balance of zero creates no total, but replaces that of a later backup.
+                if (!updated.equals(current) || !next.restoredTotals().isEmpty()) {
+                    totals.put(key, updated);
+                }
                 importedTotals.put(key, next.encodeValue());
                 return;
             } catch (ArithmeticException e) {

@@ -19,8 +19,7 @@ record ImportedTotal(@Nullable Total importedOpening, List<RestoredTotal> restor
     private static final byte FORMAT_VERSION = 1;
 
     ImportedTotal withOpening(Total opening) {
-        boolean isEmpty = importedOpening == null && restoredTotals.isEmpty();
-        return isEmpty && opening.equals(Total.ZERO) ? this : new ImportedTotal(opening, restoredTotals);
+        return new ImportedTotal(opening, restoredTotals);
     }
 
     ImportedTotal withRestoredTotal(RestoredTotal restored) {

@@ -83,6 +83,22 @@ class PaymentsTest {
     }
 
     @Test
+    void importRefusesAnIdThatOnlyAFormerWindowHasExpired() {
+        sendPayment("m", "live", 1, 2_000_000);
+        driver.crashAndUpgrade(createApplication(1_000));
+
+        assertThat(importId("outside", 999_999).refusedOffset()).isEqualTo(-1);
+        assertThat(importId("live", 1_500_000).refusedOffset()).isEqualTo(-1);
+        assertThat(importId("inside", 1_900_000).refusedOffset()).isEqualTo(-1);
+        ImportLedger refused = importId("old", 1_899_999);
+        assertThat(refused.refusal()).contains("1970-01-01T00:31:39Z", "shorter window");
+
+        assertThat(importId("old", 1_950_000)).isEqualTo(refused);
+        assertThat(sendPayment("m", "old", 1, 2_000_000)).contains("duplicate");
+        assertThat(sendPayment("m", "inside", 1, 2_000_000)).contains("duplicate");
+    }
+
+    @Test
     void overflowIsTestedAfterTheDuplicateAndRemembersNoId() {
         sendPayment("m", "a", Long.MAX_VALUE, 0);
         assertThat(sendPayment("m", "a", 1, 0)).contains("duplicate");
@@ -203,6 +219,16 @@ class PaymentsTest {
     private void sendImport(ImportBatch batch) {
         driver.send(Payments.IMPORTS, null, batch.toByteArray(), batch.getTimestampMs());
         assertThat(driver.readOutput(OUTPUT)).isEmpty();
+    }
+
+    private ImportLedger importId(String id, long timestampMs) {
+        ImportBatch batch = new ImportBatch();
+        batch.addId(toBytes("m"), toBytes(id), timestampMs);
+        sendImport(batch);
+        return driver.readCommitted(
+                0,
+                state -> ImportLedger.decodeValue(
+                        state.getKeyValueStore(Payments.IMPORTED_TOTALS).get(ImportLedger.getStoreKey())));
     }
 
     private Map<String, Total> readTotals(String merchant) {

@@ -16,6 +16,16 @@ class RestoredTotalTest {
             new TestDriver(Payments.createApplication("payments", "results", Duration.ofDays(7)));
 
     @Test
+    void openingBalanceOfZeroReplacesThatOfALaterBackup() {
+        importOpening(Total.ZERO);
+        assertThat(readTotal()).isNull();
+
+        restoreTotal(new RestoredTotal(0, new Total(1_050, 3), OPENING, true));
+
+        assertThat(readTotal()).isEqualTo(new Total(50, 2));
+    }
+
+    @Test
     void tasksOfABackupAddTheirPaymentsAndShareOneOpeningBalance() {
         for (int round = 0; round < 2; round++) {
             restoreTotal(new RestoredTotal(0, new Total(1_050, 3), OPENING, true));

@@ -30,6 +30,11 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
     }
 
     @Override
+    public long getExpiryFloorSeconds() {
+        return store.getExpiryFloorSeconds();
+    }
+
+    @Override
     public boolean isUnused() {
         return first == null && store.isUnused();
     }

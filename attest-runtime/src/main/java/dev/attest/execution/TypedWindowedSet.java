@@ -55,6 +55,7 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
         long lookupTimeSeconds =
                 Math.max(timeSeconds, Math.min(replayEndTimeMs / 1000, timestampSeconds + windowSeconds));
         if (timeSeconds - timestampSeconds > windowSeconds
+                || Math.max(timestampMs, 0) / 1000 < pairs.getExpiryFloorSeconds()
                 || pairs.contains(keyBytes, memberBytes, lookupTimeSeconds)) {
             return false;
         }

@@ -22,6 +22,9 @@ public interface WindowedSetBuffer extends WindowedSetReader {
      */
     Iterator<byte[]> iterateKeys();
 
+    /** Returns the lowest timestamp that a pair can have. It never decreases, so it can be inside a window that has grown. */
+    long getExpiryFloorSeconds();
+
     /** Returns whether the set has never had a pair, and would keep one of any timestamp. */
     default boolean isUnused() {
         return false;

@@ -105,6 +105,11 @@ final class SetBuffer implements WindowedSetBuffer {
     }
 
     @Override
+    public long getExpiryFloorSeconds() {
+        return state.expiryFloor();
+    }
+
+    @Override
     public boolean isUnused() {
         return !hasAdditions && state.inserted().count() == 0 && state.expiryFloor() == 0;
     }
