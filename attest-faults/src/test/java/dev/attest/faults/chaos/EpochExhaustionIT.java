@@ -38,13 +38,13 @@ class EpochExhaustionIT {
             job.waitForRunningTasks(status -> true);
             job.startLoad(load -> load.setRate(1_000).addClientProperties(Map.of("linger.ms", 0)));
             TopicPartition changelog = new TopicPartition("epochs-changelog", 0);
-            // A commit appends one record and one marker.
+            // A commit appends one commit record, one output index and one marker.
             await().atMost(Duration.ofMinutes(25))
                     .until(() -> getResult(cluster.getAdmin()
                                             .listOffsets(Map.of(changelog, OffsetSpec.latest()))
                                             .partitionResult(changelog))
                                     .offset()
-                            > 2 * COMMIT_COUNT);
+                            > 3 * COMMIT_COUNT);
             job.stopLoad();
             System.out.println(job.resendAndCheck() + "\n" + worker.readLog());
             job.requireNoWipe();

@@ -1,5 +1,6 @@
 package dev.attest.faults.library;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -97,11 +98,8 @@ class GroupStartIT {
                                     .get(groupId))
                             .partitionAssignor()
                             .equals("attest-fence"));
-            if (commitsPendingOffsets) {
-                producer.commitTransaction();
-            } else {
-                producer.abortTransaction();
-            }
+            assertThatCode(commitsPendingOffsets ? producer::commitTransaction : producer::abortTransaction)
+                    .doesNotThrowAnyException();
 
             int startOffset = commitsPendingOffsets ? 30 : 20;
             var results = ExportIT.readResults(cluster, job, 2_000 - startOffset);
