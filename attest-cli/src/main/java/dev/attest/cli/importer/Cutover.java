@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts the tasks of an application at a snapshot's positions, and takes the input over. Every step can be repeated. */
 final class Cutover {
     static final String ACCEPT_DIFFERENT_RESULTS = "--accept-different-results";
+    static final String ACCEPT_PROVISIONAL_RESULTS = "--accept-provisional-results";
     static final String ACCEPT_SHORTER_WINDOW = "--accept-shorter-window";
     static final String SKIP_RESULTS = "--skip-results";
 
@@ -57,6 +58,9 @@ final class Cutover {
     /** Whether the group is that of an attest application, which need not be the exported one. */
     private boolean isApplicationGroup;
 
+    /** Whether the input has another topic ID than the backup states. */
+    private boolean isOtherInput;
+
     private RestoreState restore = new RestoreState(new TreeMap<>());
 
     /**
@@ -69,6 +73,7 @@ final class Cutover {
             boolean isOldSystemStopped,
             boolean acceptsMissingImports,
             boolean acceptsDifferentResults,
+            boolean acceptsProvisionalResults,
             boolean acceptsShorterWindow,
             boolean maySkipResults) {}
 
@@ -109,7 +114,7 @@ final class Cutover {
             requireRepeatedImports(predecessors);
             requireEarlierResults(predecessors);
             if (groupId != null && !predecessors.listOutputTopics().isEmpty()) {
-                offsets = replayResults(predecessors.listOutputTopics(), offsets, replay);
+                offsets = replayResults(predecessors, offsets, replay);
             } else if (groupId == null) {
                 offsets = replayWithoutGroup(predecessors, replay);
             }
@@ -121,14 +126,14 @@ final class Cutover {
         }
         sendHandover(offsets, /* isFinal= */ true);
         session.waitForAllTasks();
-        if (groupId == null && !options.acceptsDifferentResults() && restore.hasBackup() && mayReplayDiffer()) {
+        if (groupId == null && needsAllResults()) {
             compareOtherOutput(replay);
         }
     }
 
     /**
      * Refuses a backup that is ahead of both the group and the results of the exported application. Kafka has then lost
-     * results that the restored state cannot give again. Without either evidence, nothing is refused.
+     * results that the restored state cannot give again. Without either, its changelog must reach the backup.
      */
     private void requireEarlierResults(Predecessors predecessors) throws InterruptedException, ExecutionException {
         String sourceId = predecessors.findReplacedSource().orElse(null);
@@ -137,7 +142,8 @@ final class Cutover {
         }
         long[] absent = new long[startOffsets.length];
         Arrays.fill(absent, -1);
-        long[] groupOffsets = input.toArray(input.fetchCommitted(sourceId), absent);
+        boolean isMirrored = isMirrored(predecessors, sourceId);
+        long[] groupOffsets = isMirrored ? absent : predecessors.fetchGroupOffsets(sourceId);
         List<SnapshotPosition> unconfirmed = listPendingPositions().stream()
                 .filter(position -> Math.max(groupOffsets[position.partition()], logStarts[position.partition()])
                         < position.nextOffset())
@@ -146,21 +152,36 @@ final class Cutover {
             return;
         }
         ResultScan scan = new ResultScan(reader, input, unconfirmed, groupOffsets);
-        scan.scanTopic(predecessors.findOutputTopic(sourceId));
+        String oldOutput = predecessors.findOutputTopic(sourceId);
+        scan.scanTopic(oldOutput);
         for (SnapshotPosition position : unconfirmed) {
             int task = position.partition();
             long endOffset = scan.getEndOffsets()[task];
             TopicPartition partition = new TopicPartition(input.description().name(), task);
-            if (endOffset >= 0
-                    && reader.findLastRecord(partition, Math.max(endOffset, logStarts[task]), position.nextOffset())
-                            .isPresent()) {
+            if (reader.findLastRecord(partition, Math.max(endOffset, logStarts[task]), position.nextOffset())
+                    .isEmpty()) {
+                continue;
+            }
+            if (endOffset >= 0) {
                 throw new ConfigurationException("The backup reflects " + partition + " up to offset "
-                        + position.nextOffset() + ", but the results and the consumer group of application " + sourceId
+                        + position.nextOffset() + ", but the results " + (isMirrored ? "" : "and the consumer group ")
+                        + "of application " + sourceId
                         + " end at offset " + endOffset
                         + ", so results would be lost. Restore an earlier backup, or pass "
                         + SKIP_RESULTS);
             }
+            if (isMirrored || predecessors.readChangelogOffset(sourceId, task) < position.nextOffset()) {
+                throw new ConfigurationException("The backup reflects " + partition + " up to offset "
+                        + position.nextOffset() + ", but topic " + oldOutput + " has no result of task " + task
+                        + ", so results can be lost. Let a mirror of that topic catch up, or restore an earlier backup."
+                        + " If those results were deleted after their readers had them, pass " + SKIP_RESULTS);
+            }
         }
+    }
+
+    /** A mirror copies each topic and group of application {@code id} with another lag, so none is evidence for another. */
+    private boolean isMirrored(Predecessors predecessors, String id) {
+        return isOtherInput && !predecessors.hasPinnedInput(id);
     }
 
     /** An earlier run can have followed another group. Returns null unless a pending task replays past {@code offsets}. */
@@ -205,11 +226,22 @@ final class Cutover {
                     "The application has no imported rows; run 'attest import' on the snapshot first");
         }
         ExportedInput exported = new ExportedInput(restore, tasks, input, reader);
-        if (exported.isOtherTopic()) {
+        isOtherInput = exported.isOtherTopic();
+        if (isOtherInput) {
             exported.registerCopy(startOffsets);
             if (progress.stream().map(this::getState).noneMatch(HandoverState::isFinal)) {
                 exported.checkCutover(startOffsets, options);
                 exported.requireVerifiableCopy(positions, startOffsets, options);
+            }
+            // A replay advances the stream time.
+            if (!options.acceptsDifferentResults()
+                    && progress.stream().map(this::getState).allMatch(HandoverState.HELD::equals)) {
+                exported.requireLaterRecords(
+                        startOffsets,
+                        progress.stream()
+                                .mapToLong(InputProgress::streamTimeMs)
+                                .max()
+                                .orElse(0));
             }
         }
         // A replay refuses imports, and the results need not show one, so this check precedes the replay.
@@ -340,17 +372,21 @@ final class Cutover {
     }
 
     /**
-     * Lets the tasks that have not taken over replay up to their last results in {@code outputTopics}, which {@code
+     * Lets the tasks that have not taken over replay up to their last results in the old outputs, which {@code
      * groupOffsets} can trail. Returns the offsets after those results, or throws if the replay differs from them.
      */
-    private long[] replayResults(Set<String> outputTopics, long[] groupOffsets, ReplayCheck replay)
+    private long[] replayResults(Predecessors predecessors, long[] groupOffsets, ReplayCheck replay)
             throws IOException, InterruptedException, ExecutionException {
+        Set<String> outputTopics = predecessors.listOutputTopics();
         output.println("Comparing the replay with the results in " + String.join(" and ", outputTopics));
         ResultScan scan = new ResultScan(reader, input, listPendingPositions(), groupOffsets);
         for (String topic : outputTopics) {
             scan.scanTopic(topic);
         }
         long[] offsets = scan.getEndOffsets();
+        if (needsAllResults()) {
+            requireAllResults(predecessors, scan, offsets, outputTopics);
+        }
         compareReplay(scan, listPendingPositions(), offsets, replay);
         return offsets;
     }
@@ -363,11 +399,15 @@ final class Cutover {
             throws IOException, InterruptedException, ExecutionException {
         String oldOutput = findOldOutput(predecessors).orElse(null);
         if (oldOutput == null) {
+            // A backup of 0.2.0 names no application.
+            if (!isOtherInput && needsAllResults()) {
+                requireNoPayments(startOffsets, input.fetchOffsets(OffsetSpec.latest()), "No known output has the");
+            }
             return startOffsets;
         }
         ResultScan scan = new ResultScan(reader, input, listPendingPositions(), startOffsets);
         boolean isSameOutput = oldOutput.equals(readOutputTopic());
-        boolean needsAllResults = !options.acceptsDifferentResults() && restore.hasBackup() && mayReplayDiffer();
+        boolean needsAllResults = needsAllResults();
         if (isSameOutput || needsAllResults) {
             output.println("Comparing the replay with the results in " + oldOutput);
             scan.scanTopic(oldOutput);
@@ -375,9 +415,15 @@ final class Cutover {
         List<SnapshotPosition> comparable = listComparablePositions(scan, listPendingPositions());
         long[] offsets = selectEndOffsets(scan, comparable);
         if (needsAllResults) {
-            requireNoPayments(offsets, scan.getEndOffsets(), oldOutput);
-            for (String id : listPredecessorIds(predecessors)) {
-                requireNoPayments(offsets, input.toArray(input.fetchCommitted(id), startOffsets), oldOutput);
+            requireAllResults(predecessors, scan, offsets, Set.of(oldOutput));
+            if (!isSameOutput && !comparable.isEmpty() && !options.acceptsProvisionalResults()) {
+                throw new ConfigurationException("A repeated import or a longer window can turn accepted payments into"
+                        + " duplicates, and the results in " + readOutputTopic() + " can be compared with those in "
+                        + oldOutput
+                        + " only after they are committed. To compare first and continue after the old results,"
+                        + " name the old application in --start-from-group. To write the results since the backup again,"
+                        + " pass " + ACCEPT_PROVISIONAL_RESULTS
+                        + ", and start no reader until this command has exited with 0");
             }
         }
         if (!isSameOutput || comparable.isEmpty()) {
@@ -387,18 +433,55 @@ final class Cutover {
         return offsets;
     }
 
+    private boolean needsAllResults() {
+        return !options.acceptsDifferentResults() && restore.hasBackup() && mayReplayDiffer();
+    }
+
+    /**
+     * Refuses a payment from {@code comparedOffsets} on, unless no predecessor has processed it. Only its changelog or the end
+     * of its results shows that, and neither does on a mirror.
+     */
+    private void requireAllResults(
+            Predecessors predecessors, ResultScan scan, long[] comparedOffsets, Set<String> oldOutputs) {
+        String subject = "Topic " + String.join(" or ", oldOutputs);
+        requireNoPayments(comparedOffsets, scan.getEndOffsets(), subject + " lacks");
+        boolean isOutputComplete = predecessors.includesCompleteOutput(oldOutputs);
+        long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
+        for (String id : listPredecessorIds(predecessors)) {
+            requireNoPayments(comparedOffsets, predecessors.fetchGroupOffsets(id), subject + " lacks");
+            boolean isMirrored = isMirrored(predecessors, id);
+            long[] maxOffsets = comparedOffsets.clone();
+            for (SnapshotPosition position : listPendingPositions()) {
+                int task = position.partition();
+                if (isMirrored) {
+                    maxOffsets[task] = logEnds[task];
+                } else if (!isOutputComplete && !scan.hasAnyResult(task) && logEnds[task] > comparedOffsets[task]) {
+                    // It is read last, because a restore can follow an outage of that changelog.
+                    long offset = predecessors.readChangelogOffset(id, task);
+                    maxOffsets[task] = offset >= position.nextOffset() ? offset : logEnds[task];
+                }
+            }
+            requireNoPayments(
+                    comparedOffsets,
+                    maxOffsets,
+                    (isMirrored ? "The mirror does not show the last input offsets of application " + id + ". " : "")
+                            + subject + " can lack");
+        }
+    }
+
     /** Refuses a payment from {@code comparedOffsets} to below {@code processedOffsets}, whose old result cannot be compared. */
-    private void requireNoPayments(long[] comparedOffsets, long[] processedOffsets, String oldOutput) {
+    private void requireNoPayments(long[] comparedOffsets, long[] processedOffsets, String messagePrefix) {
         long[] logEnds = input.fetchOffsets(OffsetSpec.latest());
         for (SnapshotPosition position : listPendingPositions()) {
             int task = position.partition();
             TopicPartition partition = new TopicPartition(input.description().name(), task);
             if (reader.findLastRecord(partition, comparedOffsets[task], Math.min(processedOffsets[task], logEnds[task]))
                     .isPresent()) {
-                throw new ConfigurationException("Topic " + oldOutput + " lacks results of task " + task
+                throw new ConfigurationException(messagePrefix + " results of task " + task
                         + " since the backup, so the replay cannot be verified, and a repeated import or a longer window can turn"
                         + " accepted payments into duplicates. If the old application is running, stop it and repeat this command."
-                        + " Otherwise restore a later backup, or pass " + ACCEPT_DIFFERENT_RESULTS);
+                        + " Otherwise restore a later backup, or restore into a new application and apply the import or the window after"
+                        + " its cut-over. To take over without the check, pass " + ACCEPT_DIFFERENT_RESULTS);
             }
         }
     }

@@ -67,6 +67,11 @@ public final class CutoverCommand implements Callable<Integer> {
     boolean acceptsDifferentResults;
 
     @Option(
+            names = Cutover.ACCEPT_PROVISIONAL_RESULTS,
+            description = "Takes over although the results in a new output are compared only after they are committed.")
+    boolean acceptsProvisionalResults;
+
+    @Option(
             names = Cutover.ACCEPT_SHORTER_WINDOW,
             description = "Takes over although the old application has a longer window.")
     boolean acceptsShorterWindow;
@@ -170,6 +175,7 @@ public final class CutoverCommand implements Callable<Integer> {
                     isOldSystemStopped,
                     acceptsMissingImports,
                     acceptsDifferentResults,
+                    acceptsProvisionalResults,
                     acceptsShorterWindow,
                     maySkipResults);
             try (var recorder = new RunRecorder(connection, tasks, topic, List.of(), /* hasBackup= */ false)) {

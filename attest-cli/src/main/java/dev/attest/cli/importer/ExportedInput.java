@@ -142,7 +142,63 @@ final class ExportedInput {
         }
         if (!options.acceptsMissingImports()) {
             findExistingApplication().ifPresent(this::requireImports);
+            if (restore.findApplicationId().isPresent()
+                    && findExistingApplication().isEmpty()
+                    && findExportedTopic().isPresent()
+                    && !isCopy(startOffsets)) {
+                throw new ConfigurationException(
+                        "The imports of the exported application are not all known: its topics were deleted or recreated."
+                                + " Repeat its imports since the backup, if any, and pass "
+                                + RepeatedImportCheck.OPTION);
+            }
         }
+    }
+
+    /** Refuses a record that {@link #describeEarlierRecord} finds. */
+    void requireLaterRecords(long[] startOffsets, long streamTimeMs) {
+        describeEarlierRecord(startOffsets, streamTimeMs).ifPresent(cause -> {
+            throw new ConfigurationException(cause
+                    + ". If the topic is a copy of the exported input, pass --old-system-stopped, and --positions with a CSV"
+                    + " file of each partition and its next_offset, the first payment there that the backup does not reflect."
+                    + " If the backup reflects no payment of the topic, pass " + Cutover.ACCEPT_DIFFERENT_RESULTS);
+        });
+    }
+
+    /** Without fingerprints, only a timestamp after the backup's {@code streamTimeMs} shows that it does not reflect a record. */
+    Optional<String> describeEarlierRecord(long[] startOffsets, long streamTimeMs) {
+        if (!lacksFingerprints()) {
+            return Optional.empty();
+        }
+        return input.listPartitions().stream()
+                .filter(partition -> {
+                    OffsetRange range = reader.fetchRange(partition);
+                    long startOffset = Math.max(range.start(), startOffsets[partition.partition()]);
+                    return startOffset < range.end()
+                            && reader.hasRecord(
+                                    partition,
+                                    new OffsetRange(startOffset, range.end()),
+                                    record -> record.timestamp() <= streamTimeMs);
+                })
+                .findFirst()
+                .map(partition -> "The backup does not identify its last payment, and " + partition
+                        + " has a record that is no later than its stream time of " + streamTimeMs
+                        + " ms, so payments could be processed twice");
+    }
+
+    /** Returns whether the backup reflects records of another topic and identifies none of them, like one of 0.2.0. */
+    private boolean lacksFingerprints() {
+        return hashes.isEmpty()
+                && sourceTasks.stream()
+                        .anyMatch(
+                                task -> task.nextOffset() > 0 && !task.topicId().isEmpty());
+    }
+
+    /** Returns whether only the operator's {@code startOffsets}, which skip retained records, declare the input a copy. */
+    private boolean isDeclaredCopy(long[] startOffsets) {
+        return lacksFingerprints()
+                && input.listPartitions().stream()
+                        .anyMatch(partition -> startOffsets[partition.partition()]
+                                > reader.fetchRange(partition).start());
     }
 
     /** Refuses a copy on which the old results cannot be checked, unless {@code options} override each of those checks. */
@@ -158,7 +214,7 @@ final class ExportedInput {
         if (!options.acceptsMissingImports() && findExistingApplication().isEmpty()) {
             missingOptions.add(RepeatedImportCheck.OPTION);
         }
-        if (missingOptions.isEmpty() || !isCopy(startOffsets)) {
+        if (missingOptions.isEmpty() || !(isCopy(startOffsets) || isDeclaredCopy(startOffsets))) {
             return;
         }
         describeUnverifiableCopy(positions, startOffsets, options).ifPresent(cause -> {
@@ -176,6 +232,9 @@ final class ExportedInput {
     private Optional<String> describeUnverifiableCopy(
             List<SnapshotPosition> positions, long[] startOffsets, Cutover.Options options)
             throws InterruptedException, ExecutionException {
+        if (hashes.isEmpty()) {
+            return Optional.of("the backup does not identify its last payment");
+        }
         String exportedId = findExistingApplication().orElse(null);
         if (exportedId == null) {
             return Optional.of("this cluster lacks the topics of the exported application, so its later imports and"

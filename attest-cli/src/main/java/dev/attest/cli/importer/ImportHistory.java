@@ -107,6 +107,10 @@ final class ImportHistory {
                         List.of(openValue(value).readString().split(",", -1)).contains(applicationId));
     }
 
+    boolean hasPredecessorsRecord() {
+        return predecessors != null;
+    }
+
     void writePredecessors(Log log, Set<String> applicationIds) {
         appendValue(
                 log,

@@ -15,6 +15,7 @@ import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -132,12 +133,57 @@ final class Predecessors {
 
     /** Returns the exported application if the new one continues its results. */
     Optional<String> findReplacedSource() {
-        return Optional.ofNullable(exportedId).filter(writerIds::contains);
+        return Optional.ofNullable(exportedId)
+                .filter(id -> writerIds.contains(id)
+                        || (isReusedId(id)
+                                && findBackupOutput()
+                                        .equals(tasks.readMetadata().findOutputTopic())));
+    }
+
+    /** Returns whether {@code id} has pinned the ID of the input. On a mirror, it has pinned that of the original. */
+    boolean hasPinnedInput(String id) {
+        return !isReusedId(id)
+                && findMetadata(id)
+                        .filter(other -> other.sharesTopic(
+                                tasks.readMetadata(), input.description().name()))
+                        .isPresent();
+    }
+
+    /** Returns by task the input offset in the consumer group of {@code id}, or -1. It can trail the commits. */
+    long[] fetchGroupOffsets(String id) {
+        long[] absent = new long[input.listPartitions().size()];
+        Arrays.fill(absent, -1);
+        return isReusedId(id) ? absent : input.toArray(input.fetchCommitted(id), absent);
+    }
+
+    /** Returns the input offset of the last commit of {@code task} in the changelog of {@code id}, or -1. */
+    long readChangelogOffset(String id, int task) {
+        List<InputProgress> progress = isReusedId(id) ? List.of() : readProgress(id);
+        if (task >= progress.size() || progress.get(task).equals(InputProgress.INITIAL)) {
+            return -1;
+        }
+        InputPosition position =
+                progress.get(task).positions().get(input.description().name());
+        return position == null ? 0 : position.offset();
+    }
+
+    /** Returns whether the backup's output is among {@code topics}, and has deleted no record. */
+    boolean includesCompleteOutput(Set<String> topics) {
+        return findBackupOutput()
+                .filter(topics::contains)
+                .filter(topic -> reader.fetchRanges(topic).stream().allMatch(range -> range.start() == 0))
+                .isPresent();
+    }
+
+    /** After a reset, a predecessor can have the new application's ID. Its topics and its group are then not the predecessor's. */
+    private boolean isReusedId(String id) {
+        return id.equals(tasks.applicationId());
     }
 
     /** Returns the output of the application, or that of the new one if neither its control topic nor the backup names one. */
     String findOutputTopic(String applicationId) {
         return findMetadata(applicationId)
+                .filter(metadata -> !isReusedId(applicationId))
                 .flatMap(ApplicationMetadata::findOutputTopic)
                 .or(() -> isExported(applicationId) ? findBackupOutput() : Optional.empty())
                 .or(() -> tasks.readMetadata().findOutputTopic())
@@ -284,10 +330,16 @@ final class Predecessors {
     private void addSuccessors() {
         for (String importerId : List.copyOf(importerIds)) {
             listSuccessors(importerId).stream()
-                    .filter(id -> !id.equals(tasks.applicationId()))
+                    .filter(id -> !isReusedId(id) || (isExported(importerId) && !mayHaveRecordedSuccessor()))
                     .filter(id -> isExported(importerId) || isApplication(id, topicNames))
                     .forEach(importerIds::add);
         }
+    }
+
+    /** If not, a successor record with the new application's ID is of an application that has been reset. */
+    private boolean mayHaveRecordedSuccessor() {
+        return !tasks.readMetadata().hasLevel3()
+                || ImportHistory.readHistory(reader, tasks.applicationId()).hasPredecessorsRecord();
     }
 
     private Set<String> listSuccessors(String id) {

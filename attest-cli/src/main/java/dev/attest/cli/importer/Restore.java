@@ -85,7 +85,12 @@ final class Restore {
                 .mapToLong(handover -> Math.max(0, handover.startOffset()))
                 .toArray();
         if (exported.isOtherTopic()) {
+            long streamTimeMs = backup.positions().stream()
+                    .mapToLong(SnapshotPosition::streamTimeMs)
+                    .max()
+                    .orElse(0);
             exported.describeWrongStart(startOffsets)
+                    .or(() -> exported.describeEarlierRecord(startOffsets, streamTimeMs))
                     .or(exported::describeUnreadRecords)
                     .ifPresent(cause -> {
                         throw new ConfigurationException(

@@ -60,6 +60,7 @@ final class ResultScan {
     private final long[] endOffsets;
     private final Map<Integer, ReplayDigest> digests = new HashMap<>();
     private final Set<Integer> tasksWithLaterResults = new HashSet<>();
+    private final Set<Integer> tasksWithResults = new HashSet<>();
 
     /** It covers only the tasks of {@code positions}. The application has committed at least {@code groupOffsets}. */
     ResultScan(RangeReader reader, InputOffsets input, List<SnapshotPosition> positions, long[] groupOffsets) {
@@ -80,6 +81,11 @@ final class ResultScan {
 
     ReplayDigest getDigest(int task) {
         return digests.getOrDefault(task, ReplayDigest.EMPTY);
+    }
+
+    /** Returns whether {@code task} has a retained result, which can precede the snapshot. */
+    boolean hasAnyResult(int task) {
+        return tasksWithResults.contains(task);
     }
 
     /** Returns whether results without a payment continue the offsets of {@code task}, as after a lost end of the input. */
@@ -240,6 +246,7 @@ final class ResultScan {
         if (!positions.containsKey(task)) {
             return;
         }
+        tasksWithResults.add(task);
         endOffsets[task] = Math.max(endOffsets[task], last.inputOffset() + 1);
         digests.merge(
                 task,

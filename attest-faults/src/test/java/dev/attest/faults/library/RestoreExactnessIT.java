@@ -61,7 +61,8 @@ class RestoreExactnessIT {
             ExportedState backup = restoreFirstPayment(source, target);
             importAcceptedId(source, target);
 
-            assertThat(target.cutOver(backup).requireExitCode(1)).contains("another status", "separate-output");
+            assertThat(target.cutOver(backup, "--accept-provisional-results").requireExitCode(1))
+                    .contains("another status", "separate-output");
             target.cutOver(backup).requireExitCode(1);
             target.cutOver(backup, "--accept-different-results").requireExitCode(0);
         }
@@ -78,7 +79,8 @@ class RestoreExactnessIT {
                     .untilAsserted(() ->
                             source.getJob().runCommand("reset", "--execute").requireExitCode(0));
 
-            assertThat(target.cutOver(backup, "--accept-missing-imports").requireExitCode(1))
+            assertThat(target.cutOver(backup, "--accept-missing-imports", "--accept-provisional-results")
+                            .requireExitCode(1))
                     .contains("another status", "restored-output");
         }
     }

@@ -128,7 +128,7 @@ class RestoreHistoryIT {
 
             target.importFiles(backup.listFiles("")).requireExitCode(0);
             target.importFiles(ids).requireExitCode(0);
-            target.cutOver(backup).requireExitCode(0);
+            target.cutOver(backup, "--accept-provisional-results").requireExitCode(0);
             assertThat(target.readResults(2)).isEqualTo(expected).allMatch(result -> result.contains("duplicate"));
 
             reversed.startWorker("--await-cutover");
@@ -163,7 +163,7 @@ class RestoreHistoryIT {
 
             target.importFiles(backup.listFiles("")).requireExitCode(0);
             target.importFiles(ids).requireExitCode(0);
-            target.cutOver(backup).requireExitCode(0);
+            target.cutOver(backup, "--accept-provisional-results").requireExitCode(0);
 
             assertThat(expected.subList(2, 4)).allMatch(result -> result.contains("duplicate"));
             assertThat(target.readResults(4)).isEqualTo(expected);

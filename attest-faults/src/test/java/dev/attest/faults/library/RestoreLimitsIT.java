@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Imports and restores that no command refuses before a wrong result. A fix can also be a refusal. */
+/** Imports and restores with incomplete evidence. A fix of a known bug can also be a refusal. */
 class RestoreLimitsIT {
     private static final String ID_HEADER = "merchant_id,payment_id,timestamp_ms\n";
 
@@ -71,7 +71,6 @@ class RestoreLimitsIT {
     }
 
     @Test
-    @KnownBug("results of the failed cut-over")
     void failedComparisonLeavesNoWrongResultInANewOutput() throws IOException {
         try (var source = createApplication("compared", "compared");
                 var target = createApplication("separate", "compared")) {
@@ -85,7 +84,9 @@ class RestoreLimitsIT {
             source.importFiles(ids).requireExitCode(0);
             source.stopWorker();
             target.importFiles(ids).requireExitCode(0);
-            assertThat(target.cutOver(backup).requireExitCode(1)).contains("another status");
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("only after they are committed");
+            assertThat(target.cutOver(backup, "--start-from-group=compared").requireExitCode(1))
+                    .contains("another status");
 
             assertThat(target.readResults(0))
                     .as("results of the failed cut-over")
@@ -94,7 +95,49 @@ class RestoreLimitsIT {
     }
 
     @Test
-    @KnownBug("total after the start of the mirror")
+    void restoreWithTheIdOfTheResetApplicationNeedsItsOutput() throws IOException {
+        try (var application = createApplication("same", "same")) {
+            application.startWorker();
+            application.sendPayment(0, "m", "first", 100);
+            assertThat(application.readResults(1)).hasSize(1);
+            ExportedState backup = application.exportState();
+            application.sendPayment(0, "m", "second", 10);
+            assertThat(application.readResults(2)).hasSize(2);
+            resetApplication(application);
+            Files.move(application.getJob().getStateDirectory(0), directory.resolve("reset-state"));
+            cluster.createTopic("second-output", 1);
+            application.startWorker("--await-cutover", "--output=second-output");
+            application.importFiles(backup.listFiles("")).requireExitCode(0);
+            Path ids = Files.writeString(directory.resolve("repeated.csv"), ID_HEADER + "m,second," + START_MS);
+            application.importFiles(List.of(ids)).requireExitCode(0);
+
+            assertThat(application.cutOver(backup, "--accept-missing-imports").requireExitCode(2))
+                    .contains("compared with those in same-output");
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of("same-output")).all());
+            assertThat(application
+                            .cutOver(backup, "--accept-missing-imports", "--accept-provisional-results")
+                            .requireExitCode(2))
+                    .contains("cannot be verified");
+        }
+    }
+
+    @Test
+    void newInputNeedsTheImportsOfAResetApplication() throws IOException {
+        try (var source = createApplication("unaudited", "unaudited");
+                var target = createApplication("resized", "resized")) {
+            target.startWorker("--await-cutover");
+            restoreFirstPayment(source, target);
+            resetApplication(source);
+
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("not all known");
+            target.runCommand("cutover", "--from-beginning", "--accept-missing-imports")
+                    .requireExitCode(0);
+        }
+    }
+
+    @Test
     void backupOfExportVersion1CountsNoPaymentOfAMirrorTwice(@TempDir Path backup) throws IOException {
         // The ID of the first payment has expired at laterMs.
         long laterMs = START_MS + Duration.ofDays(8).toMillis();
@@ -115,7 +158,21 @@ class RestoreLimitsIT {
                     target.createPayment(0, "m", "second", 10, laterMs),
                     target.createPayment(0, "m", "third", 1, laterMs)));
             target.importFiles(List.of(ids, totals)).requireExitCode(0);
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("processed twice");
+            String positions =
+                    "--positions=" + Files.writeString(directory.resolve("mirror.csv"), "partition,next_offset\n0,2\n");
+            assertThat(target.runCommand("cutover", positions, "--old-system-stopped")
+                            .requireExitCode(2))
+                    .contains("cannot check the old results");
+            target.runCommand(
+                            "cutover",
+                            positions,
+                            "--old-system-stopped",
+                            "--skip-results",
+                            "--accept-different-results",
+                            "--accept-missing-imports")
+                    .requireExitCode(0);
 
             assertThat(readResultsUntil(target, "third"))
                     .last()
@@ -171,7 +228,6 @@ class RestoreLimitsIT {
     }
 
     @Test
-    @KnownBug("total with the reset successor's import")
     void restoreWithTheIdOfAResetSuccessorOmitsNoImport() throws IOException {
         try (var source = createApplication("origin", "origin");
                 var target = createApplication("reused", "origin")) {
@@ -184,7 +240,10 @@ class RestoreLimitsIT {
             Files.move(target.getJob().getStateDirectory(0), directory.resolve("former-state"));
             target.startWorker("--await-cutover", "--output=origin-output");
             target.importFiles(backup.listFiles("")).requireExitCode(0);
-            target.cutOver(backup).requireExitCode(0);
+            assertThat(target.cutOver(backup).requireExitCode(2))
+                    .contains("imports of application reused are not all known");
+            target.importTotals("m,EUR,5000,5").requireExitCode(0);
+            target.cutOver(backup, "--accept-missing-imports").requireExitCode(0);
             source.sendPayment(0, "m", "second", 10);
 
             assertThat(source.readResults(2).get(1))

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,32 @@ class RestoreMirrorIT {
                             .requireExitCode(0))
                     .contains("Halted and fenced");
             assertThat(source.readResults(3)).hasSize(3).last().asString().contains("\"total_minor\":110,");
+        }
+    }
+
+    @Test
+    void outputThatTrailsTheCopyIsRefused() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "original", "original", 1);
+                var target = new MigratingApplication(cluster, directory, "lagging", "lagging", 1)) {
+            target.startWorker("--await-cutover", "--output=original-output");
+            ExportedState backup = exportFirstPayment(source);
+            source.stopWorker();
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of("original-input")).all());
+            restoreOnCopy(target, backup);
+            Path ids = Files.writeString(
+                    directory.resolve("ids.csv"), "merchant_id,payment_id,timestamp_ms\nm,second," + START_MS);
+            target.importFiles(List.of(ids)).requireExitCode(0);
+
+            assertThat(target.cutOver(backup).requireExitCode(2))
+                    .contains("The mirror does not show", "cannot be verified");
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .deleteRecords(Map.of(new TopicPartition("original-output", 0), RecordsToDelete.beforeOffset(-1)))
+                    .all());
+            assertThat(target.cutOver(backup, "--accept-different-results").requireExitCode(2))
+                    .contains("has no result of task 0");
+            target.cutOver(backup, "--accept-different-results", "--skip-results")
+                    .requireExitCode(0);
         }
     }
 
