@@ -8,4 +8,4 @@ An independent tester of the operator's tools restored a backup, imported rows, 
 
 **Test.** `RestoreSuccessionIT#restoreIntoAnotherOutputNeedsTheImportsOfAnEarlierRestore`.
 
-**Open.** `Predecessors` ignores a successor with the new application's own ID. If that successor had imports and was reset, `cutover` exits with 0, and a total is 110 instead of 5,110: `RestoreLimitsIT#restoreWithTheIdOfAResetSuccessorOmitsNoImport`.
+A successor with the new application's own ID has [another check](reused-id-of-a-successor.md).

@@ -4,6 +4,6 @@ Found by an independent model tester. After a reset of the exported application,
 
 **Cause.** Without the control topic, `Predecessors.findOutputTopic` returned the new output, so nothing was compared.
 
-**Fix.** It first looks up the output by its topic ID in the backup. The [limit for a new output](restore-without-group.md) applies. If the old output is deleted too, no evidence of its results remains.
+**Fix.** It first looks up the output by its topic ID in the backup. If the old output is deleted too, the command [refuses](restore-without-evidence.md).
 
 **Test.** `RestoreExactnessIT.outputOfAResetApplicationIsCompared`.

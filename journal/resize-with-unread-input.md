@@ -11,3 +11,5 @@ Found by an independent model tester. A late producer wrote to the old input aft
 **Cost.** Copying a running application's state to another input needs `--skip-results`.
 
 **Open.** In the two cases that it does not see, `cutover` exits with 0 and a total is 101 instead of 111: `RestoreLimitsIT#paymentToTheOldInputAfterTheCutoverIsCounted` and `#unreadPaymentOnAnotherClusterIsCounted`.
+
+No check of `cutover` can tell these from a correct move: when it runs, its cluster has the same records in both. A refusal would apply to every move. A fix needs a connection to the other cluster, and workers that monitor the old input. Neither was built.

@@ -10,4 +10,4 @@ Found by an independent model tester. `cutover --positions` refused the mirror's
 
 **Cost.** The command reads a new input, or a copy with other offsets, in full. A retry of a backup's last payment with the same timestamp resembles a copy, and needs `--accept-different-results`.
 
-**Open.** A backup of 0.2.0 has no fingerprint, so `--from-beginning` exits with 0, and a total is 211 instead of 111: `RestoreLimitsIT#backupOfExportVersion1CountsNoPaymentOfAMirrorTwice`.
+A backup of 0.2.0 has [another check](mirror-without-fingerprint.md).

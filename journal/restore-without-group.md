@@ -10,4 +10,4 @@ Found by an independent model tester. After a repeated import that had the IDs o
 
 **Cost.** The command reads the output since the backup, and waits for the replay.
 
-**Open.** When `cutover` exits with 1 for a new output, that output already has a committed `duplicate` for an accepted payment: `RestoreLimitsIT#failedComparisonLeavesNoWrongResultInANewOutput`.
+A new output has [another check](provisional-results-of-a-restore.md).
