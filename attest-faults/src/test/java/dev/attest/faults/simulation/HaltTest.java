@@ -9,7 +9,7 @@ import dev.attest.testkit.simulation.SimulatedPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-/** Two decisions about a halt that few seeds reach. */
+/** Decisions about a halt that few seeds reach. */
 class HaltTest extends LoadedFleetTestBase {
     private static final long SETTLE_DURATION_MS = 20_000;
 
@@ -30,6 +30,22 @@ class HaltTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
         assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(TASK_COUNT - 1);
         assertThat(wipes).isEmpty();
+        assertThat(readLastHaltReason()).containsAnyOf("the disk is ahead of the log", "has no commit there");
+    }
+
+    @Test
+    void ownerHaltsWhenItsCommitIsWrittenBelowItsParent() {
+        startWorkers(1, 0, 1, SETTLE_DURATION_MS);
+        producer.stop();
+        runFor(SETTLE_DURATION_MS);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        changelog.loseTail(changelog.getOffsets().end() / 2);
+        producer.appendToAll();
+        runFor(SETTLE_DURATION_MS);
+
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
+        assertThat(readLastHaltReason()).contains("its child was written at offset");
     }
 
     @Test

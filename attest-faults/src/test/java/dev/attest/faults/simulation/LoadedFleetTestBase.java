@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -116,6 +118,15 @@ abstract class LoadedFleetTestBase {
         return IntStream.range(0, TASK_COUNT)
                 .mapToLong(partition -> fleet.countCopies(partition, phase))
                 .sum();
+    }
+
+    String readLastHaltReason() {
+        return environment.getPartition(environment.getTopics().getControl().topic(), 0).readCommitted(0).stream()
+                .filter(record -> record.value() != null)
+                .map(record -> ControlCodec.decodeValue(record.value()))
+                .filter(ControlRecord.Halt.class::isInstance)
+                .map(record -> ((ControlRecord.Halt) record).reason())
+                .reduce("", (first, second) -> second);
     }
 
     void runFor(long durationMs) {

@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -121,9 +122,12 @@ class RecoveryActionsTest extends RecoveryTestBase {
         environment.cluster().append(new ProducerRecord<>(topic, 0, null, last.value()));
         machine.setEnabled(true);
         stopWorker();
+        // Without the input, no replay can replace the last commit.
+        SimulatedPartition inputPartition = environment.getPartition(input, 0);
+        inputPartition.deleteBefore(inputPartition.getOffsets().end());
 
         runAction(olderDisk, RecoveryActionsTest::reseedTask);
-        runAction(olderDisk, log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
+        assertThatCode(() -> runAction(olderDisk, RecoveryTestBase::resumeTask)).doesNotThrowAnyException();
 
         machine.replaceDisk(StateDisk.createEmpty(2));
         assertThat(countResultsOfOneMoreInput()).isOne();

@@ -2,7 +2,6 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
@@ -92,15 +91,6 @@ abstract class RecoveryTestBase extends LoadedFleetTestBase {
                         environment.cluster().connect(), environment.getTopics().getControl())
                 .append(new ControlRecord.Halt(0, "a worker's finding"));
         assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
-    }
-
-    String readLastHaltReason() {
-        return environment.getPartition(environment.getTopics().getControl().topic(), 0).readCommitted(0).stream()
-                .filter(record -> record.value() != null)
-                .map(record -> ControlCodec.decodeValue(record.value()))
-                .filter(ControlRecord.Halt.class::isInstance)
-                .map(record -> ((ControlRecord.Halt) record).reason())
-                .reduce("", (first, second) -> second);
     }
 
     static void resumeTask(DamagedLog log) {

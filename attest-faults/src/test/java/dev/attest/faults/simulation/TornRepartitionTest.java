@@ -7,6 +7,7 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.invariant.HaltsOnlyOnDamage;
 import dev.attest.faults.simulation.workload.OrdersWorkload;
+import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
@@ -18,12 +19,13 @@ import java.util.SplittableRandom;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tears the transactions of a job whose tasks all write to each partition of a repartition topic. */
 class TornRepartitionTest extends LoadedFleetTestBase {
     private static final int PARTITION_COUNT = 3;
 
+    private FeatureLevel maxFeatureLevel = FeatureLevel.LATEST;
     private History history;
     private LogObserver observer;
 
@@ -48,9 +50,16 @@ class TornRepartitionTest extends LoadedFleetTestBase {
         return 2_000;
     }
 
+    @Override
+    FeatureLevel getMaxFeatureLevel() {
+        return maxFeatureLevel;
+    }
+
+    /** Only below level 3 does the stage advance, and so become due for truncation, while another task is down. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void truncationWaitsForTheRepairOfATaskThatIsDown(boolean isStageAborted) {
+    @CsvSource({"true, LEVEL_3", "false, LEVEL_3", "true, LEVEL_2", "false, LEVEL_2"})
+    void truncationWaitsForTheRepairOfATaskThatIsDown(boolean isStageAborted, FeatureLevel level) {
+        maxFeatureLevel = level;
         startWorkers(1, 0, PARTITION_COUNT, 5_000);
         String stage = environment.getTopics().managed().get(0);
         Set<TopicPartition> partitions = new HashSet<>();
