@@ -3,6 +3,7 @@
  *
  * Abstractions:
  * - A commit, a fence, and the read-back of a claim with its fences are one step each. protocol.pml has their parts.
+ *   A commit takes effect at the offset of its first record, which also ends the range of its gap check.
  * - The changelog is its commit count, its last commit, and the barriers after that commit.
  * - A session whose claim is lost is paused: it never notices the loss, and reads no record of a later leader epoch.
  */
@@ -24,16 +25,19 @@
 byte control_end, control_epoch, claim_offset[SESSION_COUNT], tombstone_offset[SESSION_COUNT];
 byte commit_count, fenced_sessions;
 byte written_epochs[SESSION_COUNT];  /* The bit set of the epochs in the last commit and the barriers after it. */
+byte overtaken_sessions;  /* The bit set of those whose last record precedes another session's commit. */
 
 /* Worker state. */
 byte phase[SESSION_COUNT], confirmed_epoch[SESSION_COUNT], applied_count[SESSION_COUNT];
 byte pending_fences[SESSION_COUNT], completed_fences[SESSION_COUNT];
+byte checking_sessions;  /* The bit set of those without a commit since their barrier or rotation. */
 
 hidden byte k;
 
 inline write_commit(s) {
   assert(applied_count[s] == commit_count);  /* No fork. */
   commit_count++; applied_count[s] = commit_count;
+  overtaken_sessions = 255 - BIT(s); checking_sessions = checking_sessions & ~BIT(s);
   for (k : 0 .. SESSION_COUNT - 1) { written_epochs[k] = 0 }
 #ifndef IGNORE_LAST_COMMIT
   written_epochs[s] = BIT(confirmed_epoch[s]);
@@ -56,6 +60,12 @@ inline write_commit(s) {
 #define FINDS_CLAIM(s) true
 #else
 #define FINDS_CLAIM(s) (claim_offset[s] != 0)
+#endif
+
+#ifdef OLDER_RELEASE
+#define FAILS_GAP_CHECK(s) (s != 0 && (checking_sessions & overtaken_sessions & BIT(s)))
+#else
+#define FAILS_GAP_CHECK(s) (checking_sessions & overtaken_sessions & BIT(s))
 #endif
 
 inline fence_writer(s, target) {
@@ -83,7 +93,13 @@ active [SESSION_COUNT] proctype run_session() {
 #ifndef IGNORE_BARRIERS
        written_epochs[_pid] = written_epochs[_pid] | BIT(confirmed_epoch[_pid]);
 #endif
+#ifndef NO_GAP_CHECK_AFTER_BARRIER
+       checking_sessions = checking_sessions | BIT(_pid);
+#endif
+       overtaken_sessions = overtaken_sessions & ~BIT(_pid);
        phase[_pid] = AWAITING_BARRIER }
+  /* The changelog loses the barriers before another session reads them, or they name no session. */
+  :: d_step { phase[_pid] == AWAITING_BARRIER -> written_epochs[_pid] = 0 }
   /* The reader can be past its barrier. */
   :: d_step { phase[_pid] == AWAITING_BARRIER ->
        for (k : 0 .. SESSION_COUNT - 1) {
@@ -109,13 +125,17 @@ active [SESSION_COUNT] proctype run_session() {
   /* The session reads a record of the current epoch, and still finds its claim. */
   :: d_step { (phase[_pid] == EXCLUSIVE || phase[_pid] == RUNNING) && FINDS_CLAIM(_pid) ->
        confirmed_epoch[_pid] = control_epoch }
-  :: d_step { phase[_pid] == RUNNING && !(fenced_sessions & BIT(_pid)) && commit_count < MAX_COMMITS -> write_commit(_pid) }
-#ifdef ROTATE_WITHOUT_RECORD
+  :: d_step { phase[_pid] == RUNNING && !(fenced_sessions & BIT(_pid)) && commit_count < MAX_COMMITS &&
+       !FAILS_GAP_CHECK(_pid) -> write_commit(_pid) }
   /* The session's ID changes, so the changelog no longer names it. */
-  :: d_step { phase[_pid] == RUNNING -> written_epochs[_pid] = 0 }
+  :: d_step { phase[_pid] == RUNNING ->
+#ifndef NO_GAP_CHECK_AFTER_ROTATION
+       checking_sessions = checking_sessions | BIT(_pid);
 #endif
+       written_epochs[_pid] = 0 }
   :: d_step { phase[_pid] != STANDBY && phase[_pid] != RELEASED ->
        control_end++; tombstone_offset[_pid] = control_end; phase[_pid] = RELEASED;
+       checking_sessions = checking_sessions & ~BIT(_pid); overtaken_sessions = overtaken_sessions | BIT(_pid);
        confirmed_epoch[_pid] = 0; applied_count[_pid] = 0; pending_fences[_pid] = 0; completed_fences[_pid] = 0 }
   od
 }

@@ -1,5 +1,6 @@
 package dev.attest.log;
 
+import java.util.Map;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -31,12 +32,22 @@ public interface TransactionWriter extends AutoCloseable {
      * After a success the transaction commits in every partition, even if Kafka has lost an earlier decision.
      *
      * @param tasks the shares of {@code outputs} in order, of which each gets an {@link OutputIndex}
+     * @param gapStartOffsets the start of a {@link GapCheck}, which precedes the commit request, by changelog partition
      * @return the offset of each of {@code changelogRecords}
      */
     CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
-            List<TaskOutputs> tasks);
+            List<TaskOutputs> tasks,
+            Map<TopicPartition, Long> gapStartOffsets);
+
+    /** Commits a transaction without a {@link GapCheck}. */
+    default CompletableFuture<long[]> commit(
+            Iterable<ProducerRecord<byte[], byte[]>> outputs,
+            List<ProducerRecord<byte[], byte[]>> changelogRecords,
+            List<TaskOutputs> tasks) {
+        return commit(outputs, changelogRecords, tasks, Map.of());
+    }
 
     /**
      * Writes {@code records} in the transaction of the next {@link #commit}, which has a record in each of their partitions

@@ -51,6 +51,11 @@ public interface Participant {
         return null;
     }
 
+    /** Returns the changelog offset at which the last share's {@link dev.attest.log.GapCheck} starts, or -1 if it needs none. */
+    default long findGapStartOffset() {
+        return -1;
+    }
+
     /** Precedes {@link #onCommitted}. The last commit of {@code writer} has this participant's outputs. */
     default void onOutputsCommitted(TransactionWriter writer) {}
 

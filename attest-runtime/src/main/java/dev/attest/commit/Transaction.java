@@ -34,6 +34,7 @@ final class Transaction {
             PackedRecords outputs,
             List<ProducerRecord<byte[], byte[]>> parts,
             List<TaskOutputs> tasks,
+            Map<TopicPartition, Long> gapStartOffsets,
             TransactionWriter writer,
             Scheduling scheduling) {
         this.members = members;
@@ -43,7 +44,7 @@ final class Transaction {
         lastProgressMs = startMs;
         throttledMsAtStart = writer.getThrottledMs();
         acknowledgedBatchCount = writer.getAcknowledgedBatchCount();
-        result = scheduling.watch(writer.commit(outputs, parts, tasks));
+        result = scheduling.watch(writer.commit(outputs, parts, tasks, gapStartOffsets));
     }
 
     /** Seals {@code participants} and starts their commit. Returns null if none of them has a share. */
@@ -53,6 +54,7 @@ final class Transaction {
         List<Collection<ProducerRecord<byte[], byte[]>>> outputs = new ArrayList<>();
         List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>();
         List<TaskOutputs> tasks = new ArrayList<>();
+        Map<TopicPartition, Long> gapStartOffsets = new LinkedHashMap<>();
         for (Participant participant : participants) {
             Participant.Share share = participant.seal();
             if (share != null) {
@@ -61,13 +63,16 @@ final class Transaction {
                 if (share.repair() != null) {
                     tasks.add(share.repair());
                 } else if (!own.isEmpty()) {
-                    ProducerRecord<byte[], byte[]> part = share.parts().get(0);
                     Map<TopicPartition, Integer> recordCounts = own.countByPartition();
                     tasks.add(new TaskOutputs(
-                            new TopicPartition(part.topic(), part.partition()),
+                            getChangelog(share),
                             recordCounts,
                             List.of(),
                             participant.findReceiptOrigin(recordCounts.keySet())));
+                }
+                long gapStartOffset = participant.findGapStartOffset();
+                if (gapStartOffset >= 0) {
+                    gapStartOffsets.put(getChangelog(share), gapStartOffset);
                 }
                 outputs.add(own);
                 parts.addAll(share.parts());
@@ -75,7 +80,12 @@ final class Transaction {
         }
         return members.isEmpty()
                 ? null
-                : new Transaction(members, PackedRecords.concatenate(outputs), parts, tasks, writer, scheduling);
+                : new Transaction(members, PackedRecords.concatenate(outputs), parts, tasks, gapStartOffsets, writer, scheduling);
+    }
+
+    private static TopicPartition getChangelog(Participant.Share share) {
+        ProducerRecord<byte[], byte[]> part = share.parts().get(0);
+        return new TopicPartition(part.topic(), part.partition());
     }
 
     boolean contains(Participant participant) {

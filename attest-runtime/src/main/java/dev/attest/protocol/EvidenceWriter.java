@@ -36,6 +36,7 @@ public final class EvidenceWriter {
     private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
     private long changelogEndOffset;
     private WriteReceipt.@Nullable Append lastAppend;
+    private @Nullable UUID lastCommitSessionId;
 
     EvidenceWriter(
             TopicPartition changelog,
@@ -72,8 +73,17 @@ public final class EvidenceWriter {
         return null;
     }
 
+    /**
+     * Returns the offset after the task's barrier and commits, or -1 once a commit has the session's current ID. A successor
+     * fences the writer of that commit even if its claim is lost.
+     */
+    public long findGapStartOffset() {
+        return claim.getSession().getId().equals(lastCommitSessionId) ? -1 : changelogEndOffset;
+    }
+
     /** Notes the end offsets of the task's transaction, which {@code writer} has just committed. */
     public void updateOutputOffsets(TransactionWriter writer) {
+        lastCommitSessionId = claim.getSession().getId();
         long commitEndOffset = writer.getLastEndOffset(changelog);
         if (commitEndOffset > changelogEndOffset) {
             changelogEndOffset = commitEndOffset;

@@ -404,6 +404,11 @@ final class ActiveTask implements Participant {
     }
 
     @Override
+    public long findGapStartOffset() {
+        return state.getEvidenceWriter().findGapStartOffset();
+    }
+
+    @Override
     public void onOutputsCommitted(TransactionWriter writer) {
         state.getEvidenceWriter().updateOutputOffsets(writer);
     }

@@ -1,5 +1,7 @@
 package dev.attest.commit;
 
+import org.apache.kafka.common.TopicPartition;
+import java.util.Map;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
@@ -41,7 +43,8 @@ final class FakeWriter implements TransactionWriter {
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> parts,
-            List<TaskOutputs> tasks) {
+            List<TaskOutputs> tasks,
+            Map<TopicPartition, Long> gapStartOffsets) {
         if (!commit.isDone() || isClosed) {
             throw new IllegalStateException("the writer is in use or closed");
         }

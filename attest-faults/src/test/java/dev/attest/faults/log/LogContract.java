@@ -182,6 +182,23 @@ abstract class LogContract {
     }
 
     @Test
+    void gapCheckAcceptsAnAbortedCommitAndRefusesACommittedOne() {
+        TopicPartition changelog = fixture.getChangelog(0);
+        List<ProducerRecord<byte[], byte[]>> parts =
+                List.of(new ProducerRecord<>(changelog.topic(), changelog.partition(), null, new byte[] {'c'}));
+        fixture.beginForeignTransaction(parts.get(0)).run();
+        fixture.readThroughBarrier(log, changelog);
+        fixture.waitFor(openWriter(UUID.randomUUID()).commit(List.of(), parts, List.of(), Map.of(changelog, 0L)));
+        UUID sessionId = UUID.randomUUID();
+
+        var commit = openWriter(sessionId).commit(List.of(), parts, List.of(), Map.of(changelog, 0L));
+
+        assertThatThrownBy(() -> fixture.waitFor(commit)).hasStackTraceContaining("another session's commit record");
+        fixture.waitFor(log.fence(sessionId));
+        assertThat(fixture.readThroughBarrier(log, changelog)).containsOnlyOnce("c");
+    }
+
+    @Test
     void batchHeadersIdentifyTransactionsAndTheirProducers() {
         TopicPartition output = fixture.getOutput(0);
         TransactionWriter writer = openWriter(UUID.randomUUID());

@@ -18,7 +18,13 @@ import org.junit.jupiter.api.Test;
 /** An election of the control topic's leader loses the claims of a paused owner, or loses nothing. */
 class LostClaimTest extends LoadedFleetTestBase {
     private boolean hasTombstone;
+    private boolean isOlderRelease;
     private long barrierCount;
+
+    @Override
+    void prepareEnvironment() {
+        environment.cluster().setOmittingOutputIndexes(isOlderRelease);
+    }
 
     @Override
     void addObservers() {
@@ -56,8 +62,20 @@ class LostClaimTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void ownerWhoseBarrierIsLostTooCommitsNoFork() {
+        assertSingleResultAfterLostBarrier();
+    }
+
+    /** A lost barrier stands for that of 0.1.0 or 0.2.0, which names no session. */
+    @Test
     @KnownBug("results of one input")
-    void successorFencesARotatedSessionThatHasNotCommittedTheTask() {
+    void ownerOfAnOlderReleaseThatHasOnlyABarrierCommitsNoFork() {
+        isOlderRelease = true;
+        assertSingleResultAfterLostBarrier();
+    }
+
+    @Test
+    void rotatedSessionThatHasNotCommittedTheTaskCommitsNoFork() {
         restartIdleWorker();
         long renewalOffset = getControl().getOffsets().end();
         hasTombstone = false;
@@ -146,7 +164,20 @@ class LostClaimTest extends LoadedFleetTestBase {
     }
 
     private void assertSingleResultAfterLoss(long lostOffset) {
-        Runnable resumeOwner = pauseOwnerAndLoseTail(lostOffset);
+        assertSingleResultAfterTakeover(pauseOwnerAndLoseTail(lostOffset));
+    }
+
+    private void assertSingleResultAfterLostBarrier() {
+        Runnable resumeOwner = pauseOwnerAndLoseTail(restartIdleWorker());
+        for (int partition = 0; partition < 2; partition++) {
+        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), partition);
+        changelog.loseTail(changelog.getOffsets().end() - 1);
+        }
+
+        assertSingleResultAfterTakeover(resumeOwner);
+    }
+
+    private void assertSingleResultAfterTakeover(Runnable resumeOwner) {
         long outputEnd = getOutput().getOffsets().end();
         fleet.machines().get(1).setEnabled(true);
         producer.appendTo(0);

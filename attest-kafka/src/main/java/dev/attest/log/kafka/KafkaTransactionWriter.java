@@ -112,7 +112,8 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
-            List<TaskOutputs> tasks) {
+            List<TaskOutputs> tasks,
+            Map<TopicPartition, Long> gapStartOffsets) {
         long requestedAtMs = BrokerConnections.getNowMs();
         isCommitRequested = true;
         return Futures.translateFailure(
@@ -120,7 +121,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
                 () -> submit(() -> {
                     isCommitRequested = false;
                     TransactionalProducer.Offsets offsets =
-                            commitRecords(outputs, changelogRecords, tasks, requestedAtMs);
+                            commitRecords(outputs, changelogRecords, tasks, gapStartOffsets, requestedAtMs);
                     lastCommit = new Commit(
                             offsets,
                             previousEndNanos,
@@ -209,6 +210,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
+            Map<TopicPartition, Long> gapStartOffsets,
             long requestedAtMs)
             throws ExecutionException, InterruptedException {
         emptyCommitMs = Long.MAX_VALUE;
@@ -216,7 +218,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos);
         waitForPreviousTransaction();
         TransactionalProducer.Offsets offsets = Objects.requireNonNull(producer)
-                .commit(outputs, changelogRecords, tasks, this::readBatches, requestedAtMs);
+                .commit(outputs, changelogRecords, tasks, gapStartOffsets, this::readBatches, requestedAtMs);
         Set<TopicPartition> newPartitions =
                 new HashSet<>(offsets.partitionOffsets().keySet());
         newPartitions.removeAll(previousOffsets.keySet());
@@ -284,7 +286,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         emptyCommitMs = Math.min(emptyCommitMs, nowMs + getMaxIdleMs());
         startTimer(
                 emptyCommitMs - nowMs,
-                () -> commitRecords(List.of(), List.of(), List.of(), BrokerConnections.getNowMs()));
+                () -> commitRecords(List.of(), List.of(), List.of(), Map.of(), BrokerConnections.getNowMs()));
     }
 
     /** Precedes every request of a transaction. */

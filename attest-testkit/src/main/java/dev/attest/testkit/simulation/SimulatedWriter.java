@@ -1,5 +1,6 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.GapCheck;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LogException;
 import dev.attest.log.MarkerCheck;
@@ -69,19 +70,20 @@ final class SimulatedWriter implements TransactionWriter {
     public CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
-            List<TaskOutputs> tasks) {
+            List<TaskOutputs> tasks,
+            Map<TopicPartition, Long> gapStartOffsets) {
         if (lastCommit != null && lastCommit.append != null) {
             lastCommit.addRecords(changelogRecords, null);
             return lastCommit.result;
         }
-        return startCommit(outputs, changelogRecords, tasks, null);
+        return startCommit(outputs, changelogRecords, tasks, gapStartOffsets, null);
     }
 
     @Override
     public CompletableFuture<?> appendRecords(List<ProducerRecord<byte[], byte[]>> records) {
         CompletableFuture<Boolean> append = new CompletableFuture<>();
         if (lastCommit == null || lastCommit.append == null) {
-            return CompletableFuture.anyOf(append, startCommit(List.of(), records, List.of(), append));
+            return CompletableFuture.anyOf(append, startCommit(List.of(), records, List.of(), Map.of(), append));
         }
         lastCommit.addRecords(records, append);
         return CompletableFuture.anyOf(append, lastCommit.result);
@@ -91,6 +93,7 @@ final class SimulatedWriter implements TransactionWriter {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
+            Map<TopicPartition, Long> gapStartOffsets,
             @Nullable CompletableFuture<Boolean> append) {
         if ((changelogRecords.isEmpty() && tasks.isEmpty()) || (lastCommit != null && !lastCommit.result.isDone())) {
             throw new IllegalStateException("a commit needs a changelog record, and the outcome of its predecessor");
@@ -100,6 +103,8 @@ final class SimulatedWriter implements TransactionWriter {
         }
         lastCommit = new Commit(lastCommit == null ? 0 : lastCommit.number + 1, outputs, changelogRecords, tasks);
         lastCommit.append = append;
+        // The releases without output indexes have no gap check either.
+        lastCommit.gapStartOffsets = cluster.isOmittingOutputIndexes() ? Map.of() : gapStartOffsets;
         lastCommit.start();
         return lastCommit.result;
     }
@@ -147,6 +152,7 @@ final class SimulatedWriter implements TransactionWriter {
         private final int coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
         private final Map<TopicPartition, Long> firstOffsets = new LinkedHashMap<>();
         private final Map<TopicPartition, Long> lastOffsets = new LinkedHashMap<>();
+        private Map<TopicPartition, Long> gapStartOffsets = Map.of();
         private long[] offsets = new long[0];
         private @Nullable TransactionId transactionId;
         private int unacknowledgedCount;
@@ -260,6 +266,12 @@ final class SimulatedWriter implements TransactionWriter {
                 start();
                 return;
             }
+            continueAfter(
+                    GapCheck.checkGaps(this::readBatches, gapStartOffsets, changelog -> Objects.requireNonNull(firstOffsets.get(changelog))),
+                    this::publishReceipts);
+        }
+
+        private void publishReceipts() {
             var receipts = WriteReceipt.createOffsets(
                     listIndexedTasks(),
                     Objects.requireNonNull(transactionId),

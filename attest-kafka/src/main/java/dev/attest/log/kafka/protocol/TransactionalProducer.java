@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.GapCheck;
 import dev.attest.log.BatchSource;
 import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
@@ -76,6 +77,7 @@ public final class TransactionalProducer implements AutoCloseable {
 
     private @Nullable ProducerEpoch epoch;
     private long replicationNanos;
+    private volatile boolean isCheckingGaps;
     private volatile boolean isPublishingReceipts;
     private volatile @Nullable CommitConfirmation confirmation;
 
@@ -164,6 +166,9 @@ public final class TransactionalProducer implements AutoCloseable {
         if (isThrottled()) {
             return "throttled by a Kafka quota (producer_byte_rate or request_percentage)";
         }
+        if (isCheckingGaps) {
+            return "reading the changelog before the session's first commit of a task";
+        }
         if (isPublishingReceipts) {
             return "waiting for the consumer group's coordinator to store a write receipt";
         }
@@ -227,6 +232,7 @@ public final class TransactionalProducer implements AutoCloseable {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
+            Map<TopicPartition, Long> gapStartOffsets,
             BatchSource batches,
             long requestedAtMs)
             throws InterruptedException {
@@ -253,6 +259,7 @@ public final class TransactionalProducer implements AutoCloseable {
         }
         Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
         var transaction = new TransactionId(current.producerId(), current.epoch());
+        checkGaps(gapStartOffsets, ranges, batches);
         publishReceipts(tasks, ranges, transaction);
         long sentMs = BrokerConnections.getNowMs();
         epoch = endTransaction(current, ranges, batches);
@@ -266,6 +273,22 @@ public final class TransactionalProducer implements AutoCloseable {
         long[] changelogOffsets = findLastOffsets(
                 Stream.concat(changelogRecords.stream(), indexes.stream()).toList(), writes);
         return new Offsets(transaction, Arrays.copyOf(changelogOffsets, changelogRecords.size()), ranges, timings);
+    }
+
+    private void checkGaps(
+            Map<TopicPartition, Long> startOffsets, Map<TopicPartition, WrittenRange> ranges, BatchSource batches)
+            throws InterruptedException {
+        if (startOffsets.isEmpty()) {
+            return;
+        }
+        isCheckingGaps = true;
+        try {
+            GapCheck.checkGaps(batches, startOffsets, changelog -> Objects.requireNonNull(ranges.get(changelog)).firstOffset()).get();
+        } catch (ExecutionException e) {
+            throw new CompletionException(e);
+        } finally {
+            isCheckingGaps = false;
+        }
     }
 
     private void publishReceipts(
