@@ -45,7 +45,8 @@ public final class GapCheck {
             return createResult();
         }
         return source.readBatches(changelog, offset).thenCompose(page -> {
-            if (page.nextOffset() <= offset) {
+            // Other partitions can fill a response, so an empty page below the high watermark is read again.
+            if (page.nextOffset() <= offset && page.highWatermark() <= offset) {
                 return createFailure("did not return the acknowledged offset " + offset);
             }
             return findCommitMarker(page) ? createResult() : checkFrom(Math.min(page.nextOffset(), endOffset));

@@ -165,6 +165,12 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId);
 
+    /**
+     * Commits the open records of {@code transaction} in {@code partition}, without its coordinator. The caller knows that it
+     * has committed. Does nothing if the producer has no open records there, and fails if they include another transaction's.
+     */
+    CompletableFuture<Void> writeCommitMarker(TopicPartition partition, TransactionId transaction);
+
     /** Returns the traffic so far, by the role of the client. */
     default Map<String, Traffic> getTraffic() {
         return Map.of();

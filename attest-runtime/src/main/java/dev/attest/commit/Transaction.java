@@ -80,7 +80,8 @@ final class Transaction {
         }
         return members.isEmpty()
                 ? null
-                : new Transaction(members, PackedRecords.concatenate(outputs), parts, tasks, gapStartOffsets, writer, scheduling);
+                : new Transaction(
+                        members, PackedRecords.concatenate(outputs), parts, tasks, gapStartOffsets, writer, scheduling);
     }
 
     private static TopicPartition getChangelog(Participant.Share share) {

@@ -62,11 +62,16 @@ public final class EvidenceWriter {
         return outputOffsets;
     }
 
+    /** Returns whether other tasks can write to {@code output}. */
+    public boolean isShared(TopicPartition output) {
+        UUID topicId = outputIds.get(output);
+        return topicId == null || control.isOutputShared(topicId);
+    }
+
     /** Returns null if results in each of {@code outputs} would show the loss of their commit. */
     public WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) {
         for (TopicPartition output : outputs) {
-            UUID topicId = outputIds.get(output);
-            if (topicId == null || control.isOutputShared(topicId)) {
+            if (isShared(output)) {
                 return new WriteReceipt.Origin(changelogId, generation, changelogEndOffset, lastAppend);
             }
         }

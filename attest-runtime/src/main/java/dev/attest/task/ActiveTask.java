@@ -3,6 +3,7 @@ package dev.attest.task;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.ChainMonitor;
 import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LostMarkerRepair;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlAttributes;
@@ -58,6 +59,7 @@ final class ActiveTask implements Participant {
     private final ChangelogGrowth growth;
     private final MigrationReader migration;
     private final ChainMonitor chainMonitor;
+    private final List<LostMarkerRepair> markerRepairs;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
@@ -130,6 +132,7 @@ final class ActiveTask implements Participant {
         growth = new ChangelogGrowth(changelog.partition(), store, context);
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());
+        markerRepairs = OutputMarkers.createRepairs(source, state.getEvidenceWriter(), context);
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         hasUnsealedRewind = last != null
                 && !progress.positions().equals(last.header().progress().positions());
@@ -186,6 +189,7 @@ final class ActiveTask implements Participant {
     boolean processInput() {
         checkStore();
         supplements.pollAppend();
+        markerRepairs.forEach(LostMarkerRepair::advanceRound);
         if (growth.isSnapshotDue()) {
             repair.requestSnapshot();
         }

@@ -1,13 +1,13 @@
 package dev.attest.commit;
 
-import org.apache.kafka.common.TopicPartition;
-import java.util.Map;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /** A commit takes two replications. The markers, the completion and the next addition of partitions take three more. */
 final class FakeWriter implements TransactionWriter {

@@ -10,6 +10,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import dev.attest.store.InputPosition;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,6 +79,27 @@ class KafkaLogIT extends LogContract {
             });
             assertThat(offsets)
                     .isEqualTo(LongStream.range(0, recordCount).boxed().toList());
+        }
+    }
+
+    @Test
+    void commitMarkerEndsOnlyTheNamedTransaction() {
+        try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
+            Log log = fixture.openLog();
+            TopicPartition output = fixture.getOutput(0);
+            fixture.waitFor(fixture.waitFor(log.openWriter(UUID.randomUUID()))
+                    .appendRecords(List.of(LogFixture.createRecord(output, "result"))));
+            TransactionId open =
+                    fixture.waitFor(log.readBatches(output, 0)).batches().get(0).getTransactionId();
+            var other = new TransactionId(open.producerId(), open.producerEpoch() + 1);
+
+            assertThatThrownBy(() -> fixture.waitFor(log.writeCommitMarker(output, other)))
+                    .hasStackTraceContaining("expected producer epoch");
+            assertThat(fixture.waitFor(log.getStableOffset(output))).isZero();
+            fixture.waitFor(log.writeCommitMarker(output, open));
+            fixture.waitFor(log.writeCommitMarker(output, open));
+
+            assertThat(fixture.readThroughBarrier(log, output)).containsExactly("result");
         }
     }
 

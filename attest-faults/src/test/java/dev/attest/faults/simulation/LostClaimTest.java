@@ -170,8 +170,9 @@ class LostClaimTest extends LoadedFleetTestBase {
     private void assertSingleResultAfterLostBarrier() {
         Runnable resumeOwner = pauseOwnerAndLoseTail(restartIdleWorker());
         for (int partition = 0; partition < 2; partition++) {
-        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), partition);
-        changelog.loseTail(changelog.getOffsets().end() - 1);
+            SimulatedPartition changelog =
+                    environment.getPartition(environment.getTopics().getChangelog(), partition);
+            changelog.loseTail(changelog.getOffsets().end() - 1);
         }
 
         assertSingleResultAfterTakeover(resumeOwner);

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two coordinators decide one transaction of the payments job in opposite ways. {@code SimulationTest} adds other faults and jobs. */
 class TornTransactionTest extends LoadedFleetTestBase {
     private static final long RECOVERY_DURATION_MS = 20_000;
+    private static final long MARKER_REPAIR_DURATION_MS = 70_000;
     private static final Pattern SOURCE = Pattern.compile("\"partition\":(\\d+),\"offset\":(\\d+)");
 
     private int taskCount = 1;
@@ -87,19 +88,72 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertOneResultPerInput();
     }
 
-    @Test
-    @KnownBug("running copies behind the open transaction")
-    void lostOutputMarkerOfACompletedTransactionIsDetected() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void lostOutputMarkerOfACompletedTransactionIsRestored(int count) {
+        taskCount = count;
         stopWorkerAfterCommit();
         getOutput().loseLastMarker();
-
         restartWorker();
 
-        if (!listResults(0).equals(listInputs(0))) {
-            assertThat(fleet.countCopies(0, PhaseName.RUNNING))
-                    .as("running copies behind the open transaction")
-                    .isZero();
-        }
+        producer.start(300);
+        runFor(MARKER_REPAIR_DURATION_MS);
+
+        assertOneResultPerInput();
+    }
+
+    /** With several tasks, the one that checks the output partition has no record of the transaction. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void acquisitionAcceptsTheRestoredMarkerOfTheLastCommit(int count) {
+        taskCount = count;
+        stopWorkerAfterCommit();
+        restartWorker();
+        producer.appendTo(taskCount - 1);
+        runFor(2_000);
+        getOutput().loseLastMarker();
+        runFor(MARKER_REPAIR_DURATION_MS);
+
+        fleet.crashAll(false);
+        restartWorker();
+
+        assertOneResultPerInput();
+    }
+
+    @Test
+    void lostAbortMarkerOfAnOutputIsNotReplacedByACommitMarker() {
+        stopWorkerAfterCommit();
+        restartWorker();
+        long outputEnd = getOutput().getOffsets().end();
+        producer.appendTo(0);
+        assertThat(scheduler.runUntil(() -> getOutput().getOffsets().end() > outputEnd, 2_000))
+                .isTrue();
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        assertThat(scheduler.runUntil(() -> getOutput().getLastStableOffset() > outputEnd, 120_000))
+                .isTrue();
+        assertThat(getOutput().readCommitted(outputEnd)).isEmpty();
+        Runnable abortTransaction = getOutput().loseLastMarker();
+        restartWorker();
+
+        runFor(MARKER_REPAIR_DURATION_MS);
+
+        assertThat(getOutput().getLastStableOffset()).isEqualTo(outputEnd);
+        abortTransaction.run();
+        assertOneResultPerInput();
+    }
+
+    /** The abort marker stands for an operator's, and for that of the producer's next transaction. */
+    @Test
+    @KnownBug("input offsets of the results of task")
+    void abortMarkerAfterALostOutputMarkerLosesNoResult() {
+        stopWorkerAfterCommit();
+        getOutput().replaceLastMarkerWithAbort();
+
+        restartWorker();
+        runFor(MARKER_REPAIR_DURATION_MS);
+
+        assertOneResultPerInput();
     }
 
     @Test

@@ -13,11 +13,13 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
 import dev.attest.log.Topics;
 import dev.attest.log.Traffic;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import dev.attest.log.fence.TransactionCompletion;
 import dev.attest.log.kafka.marker.CommitMarkerSearch;
 import dev.attest.log.kafka.marker.MarkerGuard;
+import dev.attest.log.kafka.marker.MarkerWriter;
 import dev.attest.log.kafka.protocol.BatchLookup;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorClocks;
@@ -447,6 +449,13 @@ public final class KafkaLog implements Log {
     @Override
     public CompletableFuture<Optional<UUID>> findSessionId(long producerId) {
         return findSessionTransactionalId(producerId).thenApply(id -> id.flatMap(topics::findSessionId));
+    }
+
+    @Override
+    public CompletableFuture<Void> writeCommitMarker(TopicPartition partition, TransactionId transaction) {
+        return Futures.translateFailure(
+                "write a commit marker to " + partition,
+                () -> MarkerWriter.writeCommitMarker(requests, partition, transaction));
     }
 
     @Override

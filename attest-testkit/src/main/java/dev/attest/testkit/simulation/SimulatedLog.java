@@ -11,6 +11,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.ProducerRecords;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import java.util.ArrayList;
@@ -285,6 +286,19 @@ public final class SimulatedLog implements Log {
                 new Route(Route.Kind.ADMIN, "transactions"),
                 DELIVERY_TIMEOUT_MS,
                 () -> cluster.findSessionId(producerId));
+    }
+
+    @Override
+    public CompletableFuture<Void> writeCommitMarker(TopicPartition partition, TransactionId transaction) {
+        return connection
+                .call(
+                        new Route(Route.Kind.ADMIN, partition),
+                        DELIVERY_TIMEOUT_MS,
+                        createLeaderHandler(partition, leader -> {
+                            leader.restoreCommitMarker(transaction);
+                            return true;
+                        }))
+                .thenAccept(written -> {});
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.attest.log.LeaderChanges;
 import dev.attest.log.LogException;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
+import dev.attest.log.TransactionId;
 import dev.attest.store.InputPosition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -149,6 +150,12 @@ public final class SimulatedPartition {
         appendMarker(transaction);
     }
 
+    /** Like {@link #loseLastMarker}, but an abort marker of the same producer follows in this partition alone. */
+    public void replaceLastMarkerWithAbort() {
+        Objects.requireNonNull(findLastMarker().transaction()).replaceCommitMarker(name);
+        electLeader();
+    }
+
     private Entry findLastMarker() {
         return entries.stream()
                 .filter(this::isFirstMarker)
@@ -199,6 +206,16 @@ public final class SimulatedPartition {
     void appendMarker(SimulatedTransaction transaction) {
         firstUnstableOffsets.remove(transaction);
         addEntry(null, transaction);
+    }
+
+    /** Appends a client's commit marker if the transaction with {@code id} is open in this partition. */
+    void restoreCommitMarker(TransactionId id) {
+        for (SimulatedTransaction transaction : List.copyOf(firstUnstableOffsets.keySet())) {
+            if (transaction.getId().equals(id)) {
+                transaction.recordRestoredMarker(name);
+                appendMarker(transaction);
+            }
+        }
     }
 
     void appendSecondMarker(SimulatedTransaction transaction) {

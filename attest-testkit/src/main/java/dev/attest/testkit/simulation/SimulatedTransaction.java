@@ -1,6 +1,7 @@
 package dev.attest.testkit.simulation;
 
 import dev.attest.log.BatchHeader;
+import dev.attest.log.TransactionId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ public final class SimulatedTransaction {
     private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
     private final Set<SimulatedPartition> unmarkedPartitions = new LinkedHashSet<>();
     private final Set<TopicPartition> committedPartitions = new HashSet<>();
+    private final Set<TopicPartition> restoredMarkers = new HashSet<>();
     private final Map<TopicPartition, List<Long>> offsets = new HashMap<>();
     private boolean isOpen = true;
     private boolean hasDelayedMarker;
@@ -45,7 +47,9 @@ public final class SimulatedTransaction {
                         offset,
                         offset,
                         producerId,
-                        hasDelayedMarker && isCommitted(partition) ? producerEpoch : producerEpoch + 1,
+                        (hasDelayedMarker || restoredMarkers.contains(partition)) && isCommitted(partition)
+                                ? producerEpoch
+                                : producerEpoch + 1,
                         isCommitted(partition) ? BatchHeader.Kind.COMMIT : BatchHeader.Kind.ABORT,
                         -1,
                         coordinatorEpoch)
@@ -96,6 +100,21 @@ public final class SimulatedTransaction {
         offsets.computeIfAbsent(partition.getName(), absent -> new ArrayList<>())
                 .add(appended.offset());
         return appended.offset();
+    }
+
+    TransactionId getId() {
+        return new TransactionId(producerId, producerEpoch);
+    }
+
+    /** Notes that a client has written the commit marker of {@code partition}, with the transaction's own epoch. */
+    void recordRestoredMarker(TopicPartition partition) {
+        committedPartitions.add(partition);
+        restoredMarkers.add(partition);
+    }
+
+    /** Aborts the records in {@code partition}, and leaves the other partitions' markers unchanged. */
+    void replaceCommitMarker(TopicPartition partition) {
+        committedPartitions.remove(partition);
     }
 
     /** Replaces the decision in {@code partition} with an abort that no coordinator has written. */

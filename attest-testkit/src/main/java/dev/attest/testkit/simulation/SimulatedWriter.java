@@ -1,7 +1,7 @@
 package dev.attest.testkit.simulation;
 
-import dev.attest.log.GapCheck;
 import dev.attest.log.BatchPage;
+import dev.attest.log.GapCheck;
 import dev.attest.log.LogException;
 import dev.attest.log.MarkerCheck;
 import dev.attest.log.OutputIndexer;
@@ -267,7 +267,10 @@ final class SimulatedWriter implements TransactionWriter {
                 return;
             }
             continueAfter(
-                    GapCheck.checkGaps(this::readBatches, gapStartOffsets, changelog -> Objects.requireNonNull(firstOffsets.get(changelog))),
+                    GapCheck.checkGaps(
+                            this::readBatches,
+                            gapStartOffsets,
+                            changelog -> Objects.requireNonNull(firstOffsets.get(changelog))),
                     this::publishReceipts);
         }
 

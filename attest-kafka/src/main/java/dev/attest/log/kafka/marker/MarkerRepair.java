@@ -21,15 +21,12 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.requests.ListTransactionsRequest;
 import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.TransactionResult;
-import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
-import org.apache.kafka.common.requests.WriteTxnMarkersRequest.TxnMarkerEntry;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class MarkerRepair implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(MarkerRepair.class);
     private static final long MIN_OPEN_TIME_MS = 1_000;
-    private static final RequestLoop.Policy POLICY =
+    static final RequestLoop.Policy POLICY =
             new RequestLoop.Policy(/* connectionIndex= */ 7, /* timeoutMs= */ 3_000, /* isRepeatable= */ true);
 
     /** Every worker scans every partition, so a larger application scans less often. */
@@ -105,7 +102,10 @@ final class MarkerRepair implements Runnable {
                         transaction,
                         session);
             } else {
-                writeMarker(transaction, outcome);
+                MarkerWriter.writeMarker(
+                                loop, transaction, TransactionResult.forId(outcome == TransactionOutcome.COMMITTED))
+                        .get();
+                LOG.warn("Wrote the marker that the coordinator skipped: {} is {}", transaction, outcome);
             }
         }
     }
@@ -149,32 +149,6 @@ final class MarkerRepair implements Runnable {
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : DurableState.confirmState(coordinator, session)
                                 .thenApply(isDurable -> isDurable ? Optional.of(session) : Optional.empty()));
-    }
-
-    /**
-     * The marker has the transaction's own epoch, so the leader rejects it once the session has written a later
-     * transaction. Until then, writing it twice is harmless.
-     */
-    private void writeMarker(OpenTransaction transaction, TransactionOutcome outcome)
-            throws ExecutionException, InterruptedException {
-        TopicPartition partition = transaction.partition();
-        TxnMarkerEntry marker = new TxnMarkerEntry(
-                transaction.producerId(),
-                (short) transaction.producerEpoch(),
-                transaction.coordinatorEpoch(),
-                TransactionResult.forId(outcome == TransactionOutcome.COMMITTED),
-                List.of(partition),
-                /* transactionVersion= */ (short) 0);
-        try {
-            loop.execute(new Route.Leader(partition), POLICY, new WriteTxnMarkersRequest.Builder(List.of(marker)))
-                    .get();
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof ClusterAuthorizationException) {
-                throw new ClusterAuthorizationException("Writing a marker needs the ACL Alter on the cluster", e);
-            }
-            throw e;
-        }
-        LOG.warn("Wrote the marker that the coordinator skipped: {} is {}", transaction, outcome);
     }
 
     private Set<OpenTransaction> retainOpen(Set<OpenTransaction> transactions) throws InterruptedException {

@@ -1,7 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
-import dev.attest.log.GapCheck;
 import dev.attest.log.BatchSource;
+import dev.attest.log.GapCheck;
 import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
@@ -283,7 +283,12 @@ public final class TransactionalProducer implements AutoCloseable {
         }
         isCheckingGaps = true;
         try {
-            GapCheck.checkGaps(batches, startOffsets, changelog -> Objects.requireNonNull(ranges.get(changelog)).firstOffset()).get();
+            GapCheck.checkGaps(
+                            batches,
+                            startOffsets,
+                            changelog -> Objects.requireNonNull(ranges.get(changelog))
+                                    .firstOffset())
+                    .get();
         } catch (ExecutionException e) {
             throw new CompletionException(e);
         } finally {

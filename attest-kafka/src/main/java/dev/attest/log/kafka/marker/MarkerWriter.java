@@ -1,0 +1,69 @@
+package dev.attest.log.kafka.marker;
+
+import dev.attest.log.TransactionId;
+import dev.attest.log.kafka.marker.OpenTransactionLookup.OpenTransaction;
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.Route;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest.TxnMarkerEntry;
+
+/** Writes a missing marker instead of the transaction's coordinator. */
+public final class MarkerWriter {
+    private MarkerWriter() {}
+
+    /** See {@link dev.attest.log.Log#writeCommitMarker}. */
+    public static CompletableFuture<Void> writeCommitMarker(
+            RequestLoop loop, TopicPartition partition, TransactionId id) {
+        return loop.call(new Route.Leader(partition), MarkerRepair.POLICY, OpenTransactionLookup.INSTANCE, partition)
+                .thenCompose(transactions -> {
+                    OpenTransaction open = transactions.stream()
+                            .filter(transaction -> transaction.producerId() == id.producerId())
+                            .findFirst()
+                            .orElse(null);
+                    if (open == null) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    if (open.producerEpoch() != id.producerEpoch()) {
+                        throw new KafkaException("found " + open + "; expected producer epoch " + id.producerEpoch());
+                    }
+                    return writeMarker(loop, open, TransactionResult.COMMIT);
+                });
+    }
+
+    /**
+     * The marker has the transaction's own epoch, so the leader rejects it once the session has written a later
+     * transaction. Until then, writing it twice is harmless.
+     */
+    static CompletableFuture<Void> writeMarker(
+            RequestLoop loop, OpenTransaction transaction, TransactionResult result) {
+        TopicPartition partition = transaction.partition();
+        TxnMarkerEntry marker = new TxnMarkerEntry(
+                transaction.producerId(),
+                (short) transaction.producerEpoch(),
+                transaction.coordinatorEpoch(),
+                result,
+                List.of(partition),
+                /* transactionVersion= */ (short) 0);
+        return loop.execute(
+                        new Route.Leader(partition),
+                        MarkerRepair.POLICY,
+                        new WriteTxnMarkersRequest.Builder(List.of(marker)))
+                .handle((response, failure) -> {
+                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                    if (cause instanceof ClusterAuthorizationException) {
+                        throw new ClusterAuthorizationException("Writing a marker needs the ACL Alter on the cluster");
+                    }
+                    if (failure != null) {
+                        throw new CompletionException(cause);
+                    }
+                    return null;
+                });
+    }
+}
