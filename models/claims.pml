@@ -6,9 +6,13 @@
  *   A commit takes effect at the offset of its first record, which also ends the range of its gap check.
  * - The changelog is its commit count, its last commit, and the barriers after that commit.
  * - A session whose claim is lost is paused: it never notices the loss, and reads no record of a later leader epoch.
+ *
+ * UNNAMED_SESSIONS adds rotations, lost barriers and the gap check. Without it, the fences alone must prevent a fork.
  */
 #define SESSION_COUNT 3
+#ifndef MAX_ELECTIONS
 #define MAX_ELECTIONS 2
+#endif
 #define MAX_COMMITS 3
 #define BIT(n) (1 << (n))
 
@@ -37,7 +41,9 @@ hidden byte k;
 inline write_commit(s) {
   assert(applied_count[s] == commit_count);  /* No fork. */
   commit_count++; applied_count[s] = commit_count;
+#ifdef UNNAMED_SESSIONS
   overtaken_sessions = 255 - BIT(s); checking_sessions = checking_sessions & ~BIT(s);
+#endif
   for (k : 0 .. SESSION_COUNT - 1) { written_epochs[k] = 0 }
 #ifndef IGNORE_LAST_COMMIT
   written_epochs[s] = BIT(confirmed_epoch[s]);
@@ -93,13 +99,11 @@ active [SESSION_COUNT] proctype run_session() {
 #ifndef IGNORE_BARRIERS
        written_epochs[_pid] = written_epochs[_pid] | BIT(confirmed_epoch[_pid]);
 #endif
-#ifndef NO_GAP_CHECK_AFTER_BARRIER
+#if defined(UNNAMED_SESSIONS) && !defined(NO_GAP_CHECK_AFTER_BARRIER)
        checking_sessions = checking_sessions | BIT(_pid);
 #endif
        overtaken_sessions = overtaken_sessions & ~BIT(_pid);
        phase[_pid] = AWAITING_BARRIER }
-  /* The changelog loses the barriers before another session reads them, or they name no session. */
-  :: d_step { phase[_pid] == AWAITING_BARRIER -> written_epochs[_pid] = 0 }
   /* The reader can be past its barrier. */
   :: d_step { phase[_pid] == AWAITING_BARRIER ->
        for (k : 0 .. SESSION_COUNT - 1) {
@@ -127,15 +131,21 @@ active [SESSION_COUNT] proctype run_session() {
        confirmed_epoch[_pid] = control_epoch }
   :: d_step { phase[_pid] == RUNNING && !(fenced_sessions & BIT(_pid)) && commit_count < MAX_COMMITS &&
        !FAILS_GAP_CHECK(_pid) -> write_commit(_pid) }
+#ifdef UNNAMED_SESSIONS
+  /* The changelog loses the session's barriers, or they name no session. */
+  :: d_step { phase[_pid] == AWAITING_BARRIER -> written_epochs[_pid] = 0 }
   /* The session's ID changes, so the changelog no longer names it. */
   :: d_step { phase[_pid] == RUNNING ->
 #ifndef NO_GAP_CHECK_AFTER_ROTATION
        checking_sessions = checking_sessions | BIT(_pid);
 #endif
        written_epochs[_pid] = 0 }
+#endif
   :: d_step { phase[_pid] != STANDBY && phase[_pid] != RELEASED ->
        control_end++; tombstone_offset[_pid] = control_end; phase[_pid] = RELEASED;
+#ifdef UNNAMED_SESSIONS
        checking_sessions = checking_sessions & ~BIT(_pid); overtaken_sessions = overtaken_sessions | BIT(_pid);
+#endif
        confirmed_epoch[_pid] = 0; applied_count[_pid] = 0; pending_fences[_pid] = 0; completed_fences[_pid] = 0 }
   od
 }
