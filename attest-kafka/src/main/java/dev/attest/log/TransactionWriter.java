@@ -71,6 +71,9 @@ public interface TransactionWriter extends AutoCloseable {
         return -1;
     }
 
+    /** Returns the producer ID that the coordinator has assigned. Thread-safe. */
+    long getProducerId();
+
     /** Returns the producer fields of the last successful commit's batches. */
     TransactionId getLastTransactionId();
 

@@ -110,8 +110,8 @@ public final class LostCommitCheck {
                 .orElse(null);
     }
 
-    /** Starts to search {@code output} if the baseline has an offset in it. */
-    public void startSearch(OutputEnd output, long changelogEnd) {
+    /** Starts to search {@code output} if the baseline has an offset in it. {@code producerIds} are known to be sessions'. */
+    public void startSearch(OutputEnd output, long changelogEnd, List<Long> producerIds) {
         Long startOffset = baseline.outputs().findOffset(output.topicId());
         if (startOffset != null && startOffset < output.offset()) {
             TopicPartition partition =
@@ -122,7 +122,8 @@ public final class LostCommitCheck {
                             changelog,
                             new OffsetRange(last == null ? 0 : last.offset(), changelogEnd),
                             partition,
-                            new OffsetRange(startOffset, output.offset())));
+                            new OffsetRange(startOffset, output.offset()),
+                            producerIds));
         }
     }
 

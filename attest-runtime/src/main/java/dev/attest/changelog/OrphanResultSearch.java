@@ -24,6 +24,7 @@ final class OrphanResultSearch {
     private final long changelogStart;
     private final long changelogEnd;
     private final long outputEnd;
+    private final List<Long> sessionProducerIds;
     private final BatchScan changelogScan;
     private final BatchScan outputScan;
     private final List<BatchHeader> changelogBatches = new ArrayList<>();
@@ -40,7 +41,12 @@ final class OrphanResultSearch {
 
     /** The transactions of the task's results in {@code outputRange} are in {@code changelogRange} unless they are lost. */
     OrphanResultSearch(
-            Changelog changelog, OffsetRange changelogRange, TopicPartition output, OffsetRange outputRange) {
+            Changelog changelog,
+            OffsetRange changelogRange,
+            TopicPartition output,
+            OffsetRange outputRange,
+            List<Long> sessionProducerIds) {
+        this.sessionProducerIds = sessionProducerIds;
         this.changelog = changelog;
         changelogStart = changelogRange.start();
         changelogEnd = changelogRange.end();
@@ -129,6 +135,9 @@ final class OrphanResultSearch {
     }
 
     private boolean hasLookupResult(BatchHeader batch, boolean isSession) {
+        if (sessionProducerIds.contains(batch.producerId())) {
+            return isSession;
+        }
         Request<Boolean> lookup = producerLookups.computeIfAbsent(
                 batch.producerId(),
                 id -> new Request<>(

@@ -34,6 +34,11 @@ final class Producers {
         return sessionId;
     }
 
+    /** Requires {@link #isReady}. */
+    List<Long> listProducerIds() {
+        return writers.stream().map(writer -> writer.join().getProducerId()).toList();
+    }
+
     int getCount() {
         return writers.size();
     }

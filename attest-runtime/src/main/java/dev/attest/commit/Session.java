@@ -29,6 +29,11 @@ public final class Session {
         return producers.getSessionId();
     }
 
+    /** Returns Kafka's producer IDs for the current session ID. Requires that the session has been ready. */
+    public List<Long> listProducerIds() {
+        return producers.listProducerIds();
+    }
+
     public Rotation getRotation() {
         return rotation;
     }

@@ -17,6 +17,7 @@ import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlRecord.Proposal;
 import dev.attest.control.ControlRecord.RecordDecision;
+import dev.attest.control.ControlRecord.TaskProducers;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.store.CommitHash;
@@ -72,6 +73,7 @@ public final class ControlCodec {
 
     private static final int PENDING_DEAD_LETTER = 44;
     private static final int COMMIT_SUPPLEMENT = 50;
+    private static final int TASK_PRODUCERS = 58;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -124,6 +126,8 @@ public final class ControlCodec {
             key = "level-hold";
         } else if (record instanceof CommitSupplement supplement) {
             key = "supplement/" + supplement.partition();
+        } else if (record instanceof TaskProducers producers) {
+            key = "producers/" + producers.partition();
         } else if (record instanceof ControlRecord.Baseline baseline) {
             key = "baseline/" + baseline.partition() + "/" + baseline.generation();
         } else if (record instanceof ControlRecord.SharedOutput output) {
@@ -161,6 +165,7 @@ public final class ControlCodec {
                         || record instanceof ControlRecord.SharedOutput
                         || record instanceof CandidateUpdate
                         || record instanceof CommitSupplement
+                        || record instanceof TaskProducers
                         || record instanceof LevelHold
                         || record instanceof Member
                         || record instanceof Proposal
@@ -212,6 +217,10 @@ public final class ControlCodec {
             writer.writeLong(LEVEL).writeLong(level.level().getNumber());
         } else if (record instanceof LevelHold) {
             writer.writeLong(LEVEL_HOLD);
+        } else if (record instanceof TaskProducers producers) {
+            writer.writeLong(TASK_PRODUCERS)
+                    .writeLong(producers.partition())
+                    .writeList(producers.producerIds(), writer::writeLong);
         } else if (record instanceof CommitSupplement supplement) {
             writer.writeLong(COMMIT_SUPPLEMENT)
                     .writeLong(supplement.partition())
@@ -334,6 +343,7 @@ public final class ControlCodec {
         if (type >= FIRST_OPTIONAL_TYPE
                 && type != BASELINE
                 && type != COMMIT_SUPPLEMENT
+                && type != TASK_PRODUCERS
                 && type != SHARED_OUTPUT
                 && type != CANDIDATE_UPDATE
                 && type != CANDIDATE_RESET
@@ -374,6 +384,7 @@ public final class ControlCodec {
                         reader.readCount(),
                         readMap(reader, name -> reader.readUuid()),
                         readMap(reader, name -> reader.readString()));
+            case TASK_PRODUCERS -> new TaskProducers(reader.readCount(), reader.readList(reader::readLong));
             case SHARED_OUTPUT -> new ControlRecord.SharedOutput(reader.readUuid());
             case BASELINE ->
                 new ControlRecord.Baseline(

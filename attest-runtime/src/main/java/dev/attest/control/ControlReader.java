@@ -251,6 +251,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public List<Long> getProducerIds(int partition) {
+        return visible.getProducerIds(partition);
+    }
+
+    @Override
     public Roster getRoster() {
         return visible.getRoster();
     }

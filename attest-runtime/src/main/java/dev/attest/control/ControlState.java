@@ -43,6 +43,7 @@ public final class ControlState implements ControlView {
     private final Map<Integer, CandidateSet> candidateSets = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.PendingDeadLetter> pendingDeadLetters = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.CommitSupplement> supplements = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Long>> producerIds = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -206,6 +207,8 @@ public final class ControlState implements ControlView {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.CommitSupplement supplement) {
             supplements.compute(supplement.partition(), (partition, previous) -> isLive ? supplement : null);
+        } else if (record instanceof ControlRecord.TaskProducers producers) {
+            producerIds.put(producers.partition(), isLive ? producers.producerIds() : List.of());
         } else if (record instanceof ControlRecord.Member member) {
             roster.setMember(member.worker(), isLive ? member : null);
         } else if (record instanceof ControlRecord.Proposal proposal) {
@@ -274,6 +277,11 @@ public final class ControlState implements ControlView {
     @Override
     public ControlRecord.@Nullable CommitSupplement findCommitSupplement(int partition) {
         return supplements.get(partition);
+    }
+
+    @Override
+    public List<Long> getProducerIds(int partition) {
+        return producerIds.getOrDefault(partition, List.of());
     }
 
     @Override

@@ -65,6 +65,11 @@ public interface ControlView {
         return null;
     }
 
+    /** Returns the IDs of the task's {@link ControlRecord.TaskProducers}. */
+    default List<Long> getProducerIds(int partition) {
+        return List.of();
+    }
+
     /** A hint that the next records are needed at once; see {@link ControlNotifier}. */
     default void expediteReads() {}
 

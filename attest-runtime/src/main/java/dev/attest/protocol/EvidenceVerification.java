@@ -250,7 +250,10 @@ public final class EvidenceVerification {
                 follower.getOutputOffsets(),
                 ownership.control().getBaseline(changelog.partition().partition()));
         for (LostCommitCheck.OutputEnd end : outputEnds) {
-            started.startSearch(end, barrier.getOffset());
+            started.startSearch(
+                    end,
+                    barrier.getOffset(),
+                    ownership.control().getProducerIds(changelog.partition().partition()));
         }
         return started;
     }

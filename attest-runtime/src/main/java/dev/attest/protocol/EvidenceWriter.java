@@ -62,6 +62,11 @@ public final class EvidenceWriter {
         return outputOffsets;
     }
 
+    /** Returns whether the task had an output partition to itself at its acquisition. */
+    public boolean hasExclusiveOutput() {
+        return !outputIds.isEmpty();
+    }
+
     /** Returns whether other tasks can write to {@code output}. */
     public boolean isShared(TopicPartition output) {
         UUID topicId = outputIds.get(output);

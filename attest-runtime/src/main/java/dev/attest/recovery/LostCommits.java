@@ -51,7 +51,8 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 long endOffset = scheduling.waitForResult("the end of " + name, log.getHighWatermark(name));
                 check.startSearch(
                         new LostCommitCheck.OutputEnd(name.topic(), id, endOffset),
-                        source.getOffsets(partition).end());
+                        source.getOffsets(partition).end(),
+                        control.getProducerIds(partition));
             }
         }
         while (!check.pollSearches(isFenced)) {

@@ -64,6 +64,7 @@ final class ActiveTask implements Participant {
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
     private final CommitSupplements supplements;
+    private final ProducerIdPublisher producerIds;
     private final TaskHost host;
     private final Agreement agreement;
     private final WorkerContext context;
@@ -156,6 +157,7 @@ final class ActiveTask implements Participant {
                                         /* isDryRun= */ false,
                                         new CandidateSetClient(changelog.partition(), agreement, context, host))));
         supplements = new CommitSupplements(changelog.partition(), agreement, context.ownership(), host);
+        producerIds = new ProducerIdPublisher(changelog.partition(), context.ownership());
         sealedProgress = progress;
         if (last != null && !hasUnsealedRewind) {
             supplements.recordCommit(last.header(), progress.withTopicIds(inputIds));
@@ -392,6 +394,9 @@ final class ActiveTask implements Participant {
             }
             List<ProducerRecord<byte[], byte[]>> parts =
                     state.getEvidenceWriter().encodeRecord(record, maxPartBytes);
+            if (!outputs.isEmpty() && state.getEvidenceWriter().hasExclusiveOutput()) {
+                producerIds.publishIds(claim.getSession());
+            }
             isInFlight = true;
             sealedBytes = parts.stream().mapToLong(part -> part.value().length).sum();
             claim.getTrace().recordStep(AcquisitionTrace.Step.COMMIT_STARTED);

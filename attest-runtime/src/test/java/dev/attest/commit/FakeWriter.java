@@ -81,6 +81,11 @@ final class FakeWriter implements TransactionWriter {
     }
 
     @Override
+    public long getProducerId() {
+        return 0;
+    }
+
+    @Override
     public TransactionId getLastTransactionId() {
         return new TransactionId(0, 0);
     }

@@ -2,6 +2,8 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
@@ -10,6 +12,7 @@ import dev.attest.recovery.Resume;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -66,9 +69,26 @@ class LostCommitsTest extends RecoveryTestBase {
     }
 
     @Test
+    void outputIsEvidenceAfterKafkaForgetsTheTransactionalId() {
+        commitAndLoseTail();
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().forgetTransactionalIds();
+
+        assertThat(predictHalt()).contains(OUTPUT_REASON);
+        assertHalts(OUTPUT_REASON);
+    }
+
+    @Test
     @KnownBug("results after the loss")
     void noResultRepeatsAfterKafkaLosesEveryRecordOfTheProducer() {
         commitAndLoseTail();
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(
+                        environment.getTopics().getControl().topic(),
+                        0,
+                        ControlCodec.encodeKey(new ControlRecord.TaskProducers(0, List.of())),
+                        null));
         environment.cluster().getGroupOffsets().clear();
         environment.cluster().forgetTransactionalIds();
 

@@ -55,6 +55,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private final BlockingQueue<Integer> expectedPartitions = new LinkedBlockingQueue<>();
     private volatile CompletableFuture<Boolean> readiness = CompletableFuture.completedFuture(true);
     private volatile boolean isCommitRequested;
+    private volatile long producerId = -1;
     private volatile List<String> topics = List.of();
     private volatile @Nullable Commit lastCommit;
     private volatile @Nullable Throwable failure;
@@ -93,6 +94,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         return submit(() -> {
             producer = factory.get();
             producer.initialize(topics);
+            producerId = producer.getProducerId();
             return this;
         });
     }
@@ -152,6 +154,11 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         var range =
                 Objects.requireNonNull(lastCommit).offsets().partitionOffsets().get(partition);
         return range == null ? -1 : range.lastOffset() + 1;
+    }
+
+    @Override
+    public long getProducerId() {
+        return producerId;
     }
 
     @Override

@@ -115,6 +115,11 @@ final class SimulatedWriter implements TransactionWriter {
     }
 
     @Override
+    public long getProducerId() {
+        return id.getKafkaProducerId();
+    }
+
+    @Override
     public TransactionId getLastTransactionId() {
         return Objects.requireNonNull(Objects.requireNonNull(lastCommit).transactionId);
     }
