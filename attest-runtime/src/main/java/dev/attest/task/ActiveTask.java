@@ -394,12 +394,12 @@ final class ActiveTask implements Participant {
             }
             List<ProducerRecord<byte[], byte[]>> parts =
                     state.getEvidenceWriter().encodeRecord(record, maxPartBytes);
-            if (!outputs.isEmpty() && state.getEvidenceWriter().hasExclusiveOutput()) {
-                producerIds.publishIds(claim.getSession());
-            }
             isInFlight = true;
             sealedBytes = parts.stream().mapToLong(part -> part.value().length).sum();
             claim.getTrace().recordStep(AcquisitionTrace.Step.COMMIT_STARTED);
+            if (!outputs.isEmpty() && state.getEvidenceWriter().hasExclusiveOutput()) {
+                producerIds.publishIds(claim.getSession());
+            }
             return new Share(outputs, record, parts);
         } catch (StoreException e) {
             failStore(e);
