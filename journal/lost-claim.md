@@ -18,14 +18,29 @@ its producer ID, which also covers commits of older releases.
 since the latest election, each acquisition adds a lookup, fences and a barrier. A planned move then ends the previous
 owner's session once.
 
-## Still open
+## Sessions that the changelog does not name
 
-The changelog does not name a session that has rotated its ID since its last commit, one of 0.1.0 or 0.2.0 that has only a
-barrier, or one whose barrier is lost too. The owner does not read its changelog, so the task halts only when a standby or
-the next acquisition reads the fork. `ROTATE_WITHOUT_RECORD` and a `@KnownBug` test show the first case.
+No fence reaches a session that has rotated its ID since its last commit, or whose barrier is lost too.
 
-| Option | Finding |
+**Fix:** the first commit of a task after a barrier or a rotation runs a `GapCheck` between its append and its commit
+request. It reads the offsets since the owner's previous record. Another commit there that is not aborted ends the session,
+and so does an append below that record. Of two unfenced owners, the one that appends first continues. Nothing halts.
+
+**Tests:** `LostClaimTest`, `GapCheckTest`, `LogContract`, and `UNNAMED_SESSIONS` in the model. That also held with two
+elections, after 32 million states.
+
+**Cost:** one fetch for each task and rotation, and one in an acquisition's first commit if a marker follows its barrier.
+
+| Rejected | Why |
 | --- | --- |
 | Fence only the last commit's writer, or only earlier epochs; omit the second barrier or check | Spin finds a fork for each |
-| Append a barrier at each rotation | Not implemented. A later commit on the old ID hides it, and `TearCheck` takes a barrier as proof that earlier transactions were checked |
-| Refuse the commit request if the record's offset shows a gap | Not implemented. Anchors, late markers and withdrawn barriers leave gaps in a healthy log, so the producer would have to read the gap during its transaction. This would cover the first two cases |
+| Append a barrier at each rotation | A later commit on the old ID hides it, and `TearCheck` takes a barrier as proof that earlier transactions were checked |
+| Check the gap of every commit | The owner's own markers leave one, so each commit would need a fetch |
+
+## Still open
+
+An owner of 0.1.0 or 0.2.0 checks no gap, and its barrier names no session (`OLDER_RELEASE`, and a `@KnownBug` test). A
+successor could only fence every session of the application, at each election.
+
+If the changelog loses several records before the barrier too, the successor's commit can end exactly where that barrier did.
+The gap is then empty.

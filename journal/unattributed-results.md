@@ -6,10 +6,10 @@
 | --- | --- | --- | --- |
 | The brokers of the old session's coordinator start after the worker | No live broker listed the transactional ID, so the producer counted as foreign | A lookup without a match fails unless every partition of `__transaction_state` had one leader throughout | `ProtocolFaultIT#producerIsNotForeignWhileItsCoordinatorCanBeOffline` |
 | 160 MB of another producer's records precede the result | The search ended after 512 fetches | It has no limit, and `attest recover` times out only without progress | `LostCommitsTest#outputIsEvidenceAfterManyRecordsOfAnotherProducer` |
-| `__transaction_state` loses the session's ID too | Nothing names the producer | None | `LostCommitsTest#noResultRepeatsAfterKafkaLosesEveryRecordOfTheProducer` |
+| `__transaction_state` loses the session's ID too | Nothing names the producer | With its first results in a task's own partition, each session adds its producer IDs to a control record that keeps the last 12 | `LostCommitsTest#outputIsEvidenceAfterKafkaForgetsTheTransactionalId` |
 
-**Cost.** An acquisition reads all that other producers have written to the task's partition since its last commit. If that includes a transaction, it also waits for every transaction coordinator.
+**Cost.** An acquisition reads all that other producers have written to the task's partition since its last commit. If that includes a transaction, it also waits for every transaction coordinator. Each acquisition or rotation adds one control record for each task, for which no commit waits.
 
-**Open.** The third variant. A halt for every unknown producer would stop healthy tasks, since the ACLs hide other systems' IDs.
+**Open.** The third variant, if the control topic lacks that record too (`#noResultRepeatsAfterKafkaLosesEveryRecordOfTheProducer`, `@KnownBug`). Only the result itself could then name its producer, and results carry exactly their input's headers. A halt for every unknown producer would stop healthy tasks, since the ACLs hide other systems' IDs.
 
-**Failed attempt.** A producer ID that wrote the task's last surviving commit counted as a session's. That misses a session that began in the lost tail, and the other producers of the same session. Recording producer IDs in the control topic was not tried; the same power loss can remove that record.
+**Failed attempt.** A producer ID that wrote the task's last surviving commit counted as a session's. That misses a session that began in the lost tail, and the other producers of the same session.
