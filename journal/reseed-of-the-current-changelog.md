@@ -8,4 +8,12 @@
 
 **Tests.** `ReseedOrderTest#diskOfTheCurrentChangelogWinsInEitherOrder`, `#sequenceNumbersOfTwoHistoriesAreRefused` and `#changelogsWithoutAKnownOrderAreRefused`.
 
-**Open.** The claim offsets distinguish two forks with equal progress (`#forksWithEqualProgressAreRefused`), but not after the loss of the control topic. The lost fork then replaces the current one if its sequence number is higher: `#lostForkDoesNotReplaceTheCurrentOneWithoutTheControlTopic`. That test compares an attribute of the state, and no results.
+## Forks with equal progress
+
+Only the claim offsets distinguish them, and those of a lost control topic were ignored, so the lost fork replaced the current one if its sequence number was higher.
+
+**Fix.** With equal progress, the commands also refuse if former claim offsets contradict the sequence numbers, or if only one of them is beyond the control topic's end. The operator then selects the disk, also for two states of one history.
+
+**Tests.** `#lostForkDoesNotReplaceTheCurrentOneWithoutTheControlTopic` and `#forksWithClaimsOfTwoControlTopicsAreRefused`. They compare an attribute of the state, and no results.
+
+**Open.** The control topic is lost between the two forks, the current fork has the lower claim offset and sequence number, and the new control topic grows beyond both claims: `#lostForkDoesNotReplaceTheCurrentOneAfterItsClaimOffsetIsReused`. The two headers then equal those of one history after a failover. Distinguishing them needs the control topic's ID in each commit, which was not tried.

@@ -44,6 +44,7 @@ final class StateOrder {
     private final InputProgress logged;
     private final StateSource loggedSource;
     private final boolean hasEqualContent;
+    private final boolean hasEqualProgress;
 
     /** @param disk the progress of {@code diskCommit}, with its former positions marked */
     StateOrder(
@@ -59,6 +60,8 @@ final class StateOrder {
         loggedSource = Objects.requireNonNullElse(
                 HaltNote.findStateSource(log, partition),
                 new StateSource(last, log.getSource().getIdentity(partition)));
+        hasEqualProgress = disk.streamTimeMs() == logged.streamTimeMs()
+                && diskSource.offsets().equals(loggedSource.offsets());
     }
 
     /** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */
@@ -136,9 +139,15 @@ final class StateOrder {
     private Order compareSequences() {
         int direction = diskSource.sequence() < loggedSource.sequence() ? -1 : 1;
         // A claim offset beyond the end of the control topic is of a former one.
-        boolean hasCurrentClaims = Math.max(diskSource.claimOffset(), loggedSource.claimOffset())
-                < log.getControl().getPosition();
-        if ((hasCurrentClaims && direction * Long.compare(diskSource.claimOffset(), loggedSource.claimOffset()) < 0)
+        boolean isDiskClaimFormer = diskSource.claimOffset() >= log.getControl().getPosition();
+        boolean isLoggedClaimFormer =
+                loggedSource.claimOffset() >= log.getControl().getPosition();
+        boolean hasDecreasingClaim = direction * Long.compare(diskSource.claimOffset(), loggedSource.claimOffset()) < 0;
+        boolean hasClaimConflict = isDiskClaimFormer || isLoggedClaimFormer
+                // With equal progress, only the order of the claims can exclude a lost fork.
+                ? hasEqualProgress && (hasDecreasingClaim || isDiskClaimFormer != isLoggedClaimFormer)
+                : hasDecreasingClaim;
+        if (hasClaimConflict
                 || direction * Long.compare(diskSource.rebuildSequence(), loggedSource.rebuildSequence()) < 0) {
             return Order.UNKNOWN;
         }

@@ -3,6 +3,8 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.ChangelogSource;
@@ -93,7 +95,7 @@ class ReseedOrderTest extends RecoveryTestBase {
 
     @Test
     void forksWithEqualProgressAreRefused() {
-        StateDisk staleDisk = commitVersionsToTwoForks();
+        StateDisk staleDisk = commitVersionsToTwoForks(/* losesControlTopic= */ false);
         deleteChangelogRecords();
         runAction(RecoveryTestBase::reseedTask);
 
@@ -101,12 +103,31 @@ class ReseedOrderTest extends RecoveryTestBase {
                 .hasMessageContaining("the newer state");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostForkDoesNotReplaceTheCurrentOneWithoutTheControlTopic(boolean isNewestFirst) {
+        StateDisk staleDisk = commitVersionsToTwoForks(/* losesControlTopic= */ false);
+        recreateControlTopic();
+        deleteChangelogRecords();
+
+        assertRefusalUntilSelection(staleDisk, isNewestFirst);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forksWithClaimsOfTwoControlTopicsAreRefused(boolean isNewestFirst) {
+        StateDisk staleDisk = commitVersionsToTwoForks(/* losesControlTopic= */ true);
+        deleteChangelogRecords();
+
+        assertRefusalUntilSelection(staleDisk, isNewestFirst);
+    }
+
     @Test
     @KnownBug("state after the reseed of both forks")
-    void lostForkDoesNotReplaceTheCurrentOneWithoutTheControlTopic() {
-        StateDisk staleDisk = commitVersionsToTwoForks();
-        recreateTopic(environment.getTopics().getControl().topic());
-        runAction(Repin::replaceIdentity);
+    void lostForkDoesNotReplaceTheCurrentOneAfterItsClaimOffsetIsReused() {
+        StateDisk staleDisk = commitVersionsToTwoForks(/* losesControlTopic= */ true);
+        advanceControlOffsets();
+        advanceControlOffsets();
         deleteChangelogRecords();
 
         runAction(RecoveryTestBase::reseedTask);
@@ -118,7 +139,10 @@ class ReseedOrderTest extends RecoveryTestBase {
     }
 
     /** Returns the disk of a lost tail, which has the current disk's positions and a higher sequence number. */
-    private StateDisk commitVersionsToTwoForks() {
+    private StateDisk commitVersionsToTwoForks(boolean losesControlTopic) {
+        if (losesControlTopic) {
+            advanceControlOffsets();
+        }
         StateDisk parentDisk = machine.getDisk().copy(2);
         SimulatedPartition output =
                 environment.getPartition(environment.getTopics().outputs().get(0), 0);
@@ -139,6 +163,9 @@ class ReseedOrderTest extends RecoveryTestBase {
         environment.cluster().getGroupOffsets().clear();
         environment.cluster().getGroupOffsets().putAll(offsets);
         machine.replaceDisk(parentDisk);
+        if (losesControlTopic) {
+            recreateControlTopic();
+        }
         machine.setEnabled(true);
         runFor(60_000);
         stopWorker();
@@ -147,7 +174,7 @@ class ReseedOrderTest extends RecoveryTestBase {
 
         CommitHeader current = readDiskCommit();
         assertThat(current.sequence()).isLessThan(stale.sequence());
-        assertThat(current.claimOffset()).isGreaterThan(stale.claimOffset());
+        assertThat(Long.compare(current.claimOffset(), stale.claimOffset())).isEqualTo(losesControlTopic ? -1 : 1);
         assertThat(current.progress().positions()).isEqualTo(stale.progress().positions());
         return staleDisk;
     }
@@ -258,6 +285,21 @@ class ReseedOrderTest extends RecoveryTestBase {
         assertThat(current.progress().positions()).isEqualTo(stale.progress().positions());
         assertThat(current.progress().streamTimeMs()).isEqualTo(stale.progress().streamTimeMs());
         return staleDisk;
+    }
+
+    private void recreateControlTopic() {
+        recreateTopic(environment.getTopics().getControl().topic());
+        runAction(Repin::replaceIdentity);
+    }
+
+    /** Appends 1,000 tombstones of a halt that does not exist. */
+    private void advanceControlOffsets() {
+        var writer = new ControlWriter(
+                environment.cluster().connect(), environment.getTopics().getControl());
+        for (int index = 0; index < 1_000; index++) {
+            var append = writer.appendTombstone(new ControlRecord.Halt(0, ""));
+            assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
+        }
     }
 
     private void recreateChangelog() {
