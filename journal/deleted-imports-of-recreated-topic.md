@@ -10,4 +10,10 @@
 
 **Cost.** Without a newer disk, the operator must pass `--repeat-results` and import the rows again.
 
-**Open.** `LostImports` considers only positions in the current import topic. If `reseed` skips the only disk with imports of the former one, for example because it is ahead of the results, `set-aside` moves it. A total is then 1 instead of 1,001: `LostImportRecoveryTest#skippedDiskWithTheImportsOfADeletedTopicIsKept`.
+## `set-aside` moved the only disk with imports of the former topic
+
+`LostImports` considered only positions in the current import topic. If `reseed` had skipped that disk, a total was then 1 instead of 1,001.
+
+**Fix.** `set-aside` keeps a disk that has read a deleted import topic further than the log's state, or that can be newer than a state which has not left such a topic. `resume` then refuses too. The import topic of another cluster counts as mirrored.
+
+**Tests.** `#skippedDiskWithTheImportsOfADeletedTopicIsKept` and the two tests after it.

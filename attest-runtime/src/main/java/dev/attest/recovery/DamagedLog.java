@@ -76,6 +76,14 @@ public final class DamagedLog implements AutoCloseable {
         return waitForResult("a description of " + names, source.getLog().describeTopics(names));
     }
 
+    /** Returns 0 if {@code topic}, which no identity record needs to name, does not exist. */
+    int getPartitionCount(String topic) {
+        var found = (topics.listAll().contains(topic) ? description : describeTopics(List.of(topic)))
+                .topics()
+                .get(topic);
+        return found == null ? 0 : found.leaders().size();
+    }
+
     /** Returns the current ID of {@code topic}, which no identity record needs to name. */
     UUID getTopicId(String topic) {
         return topicIds.computeIfAbsent(

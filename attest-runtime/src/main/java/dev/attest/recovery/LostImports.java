@@ -2,13 +2,18 @@ package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.PublishedCommit;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.TaskIdentity;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +29,8 @@ record LostImports(DamagedLog log, TopicPartition partition) {
     /** Returns null for a job without an import topic. */
     static @Nullable LostImports forTask(DamagedLog log, int partition) {
         TaskImports imports = TaskImports.findImports(log, partition, InputProgress.INITIAL);
-        return imports == null
-                        || !log.getDescription()
-                                .topics()
-                                .containsKey(imports.partition().topic())
+        // After the loss of the control topic, no identity record names the import topic.
+        return imports == null || log.getPartitionCount(imports.partition().topic()) == 0
                 ? null
                 : new LostImports(log, imports.partition());
     }
@@ -58,6 +61,76 @@ record LostImports(DamagedLog log, TopicPartition partition) {
         return position == null || isCommitted(position) ? null : position;
     }
 
+    /**
+     * Returns the marked position of {@code disk} if it can have imports of a deleted topic that the log's state lacks, or
+     * else null. The import topic of another cluster counts as mirrored, not as deleted.
+     */
+    @Nullable
+    InputPosition findPositionAfterDeletedImports(TaskIdentity identity, CommitHeader disk) {
+        int task = partition.partition();
+        String topic = partition.topic();
+        CommitHeader last =
+                identity.clusterId().equals(log.getDescription().clusterId()) && !Repin.needsReseed(log, task)
+                        ? log.findLastCommit(task)
+                        : null;
+        if (last == null || !disk.progress().positions().containsKey(topic)) {
+            return null;
+        }
+        InputProgress marked = Reseed.markPositions(log, task, identity, disk.progress());
+        InputPosition position = Objects.requireNonNull(marked.positions().get(topic));
+        long offset = FormerPositions.getOffset(marked, topic);
+        if (FormerPositions.isUndecided(position)
+                && offset <= InputProbe.getOffsets(log, partition).end()) {
+            return null;
+        }
+        HaltNote.StateSource logged = Objects.requireNonNullElse(
+                HaltNote.findStateSource(log, task),
+                new HaltNote.StateSource(last, log.getSource().getIdentity(task)));
+        UUID diskId = new HaltNote.StateSource(disk, identity).topicIds().get(topic);
+        UUID loggedId = logged.topicIds().get(topic);
+        long loggedOffset = logged.offsets().getOrDefault(topic, FormerPositions.getOffset(last.progress(), topic));
+        InputPosition inLog = last.progress().positions().get(topic);
+        boolean isLogFormer = inLog == null || inLog.offset() < 0
+                ? FormerPositions.isFormer(position)
+                : FormerPositions.isFormer(inLog) || (loggedId != null && !loggedId.equals(log.getTopicId(topic)));
+        if (!isLogFormer) {
+            // A resume can have left the deleted topic before any action has read this disk.
+            boolean isAhead = FormerPositions.isFormer(position)
+                    && diskId != null
+                    && offset > findLastCommittedOffset(diskId).orElse(offset);
+            return isAhead ? position : null;
+        }
+        if (FormerPositions.isFormer(position) && (diskId == null || loggedId == null || diskId.equals(loggedId))) {
+            return offset > Math.max(0, loggedOffset) ? position : null;
+        }
+        // The disk's position does not show how far it has read the log's topic.
+        return switch (new StateOrder(log, identity, disk, marked, last).compareStates()) {
+            case EARLIER, SAME -> null;
+            case LATER, UNKNOWN -> position;
+        };
+    }
+
+    /** Returns the offset of the last commit that has an unmarked position in {@code topicId}. */
+    private Optional<Long> findLastCommittedOffset(UUID topicId) {
+        AtomicReference<@Nullable Long> offset = new AtomicReference<>();
+        ChangelogSource source = log.getSource();
+        source.readCommits(
+                partition.partition(),
+                source.getOffsets(partition.partition()).start(),
+                0,
+                ChangelogSource.UnreadableRecords.SKIP,
+                commit -> {
+                    InputProgress progress = commit.record().getHeader().progress();
+                    InputPosition position = progress.positions().get(partition.topic());
+                    if (position != null
+                            && !FormerPositions.isFormer(position)
+                            && topicId.equals(progress.topicIds().get(partition.topic()))) {
+                        offset.set(Math.max(0, position.offset()));
+                    }
+                });
+        return Optional.ofNullable(offset.get());
+    }
+
     /** Returns whether a commit of the changelog has the imports before the lost {@code position}. */
     boolean isCommitted(InputPosition position) {
         return listCommittedLostPositions().stream().anyMatch(committed -> coversPosition(committed, position));
@@ -65,10 +138,17 @@ record LostImports(DamagedLog log, TopicPartition partition) {
 
     /** Returns whether {@code progress} has the imports of every disk that a set-aside has kept. */
     boolean coversNotedImports(InputProgress progress) {
-        InputPosition position = findLostPosition(progress, true);
+        InputPosition position = progress.positions().get(partition.topic());
+        InputPosition lostPosition = findLostPosition(progress, true);
         return position != null
-                && HaltNote.listLostImports(log, partition.partition()).stream()
-                        .allMatch(noted -> coversPosition(position, noted));
+                && HaltNote.listLostImports(log, partition.partition()).stream().allMatch(noted -> {
+                    if (!FormerPositions.isFormer(noted) && InputProbe.hasLostRecords(log, partition, noted)) {
+                        return lostPosition != null && coversPosition(lostPosition, noted);
+                    }
+                    // The noted disk has imports of a deleted topic.
+                    return FormerPositions.isFormer(position) == FormerPositions.isFormer(noted)
+                            && FormerPositions.getOriginalOffset(position) >= FormerPositions.getOriginalOffset(noted);
+                });
     }
 
     /** Returns whether {@code later} is at or after {@code earlier} in one lost history. */

@@ -11,6 +11,7 @@ import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
 import dev.attest.store.TaskStore;
 import dev.attest.store.engine.TaskInspector;
+import dev.attest.task.Verdict;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -35,7 +36,8 @@ public final class Reseed {
 
     /**
      * Halts each task without a commit of which the disk has a copy from another changelog, so that it can be reseeded. If the
-     * control topic was lost together with the changelog, nothing else shows that the application is not new.
+     * control topic was lost together with the changelog, nothing else shows that the application is not new. Also
+     * {@linkplain #haltAfterLostTail halts} each task whose changelog ends before the disk's commit.
      *
      * @param partitions the tasks to consider, or empty for all
      */
@@ -43,8 +45,11 @@ public final class Reseed {
         Repin.requirePinned(log);
         TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
         for (int partition = 0; partition < log.getSource().getPartitionCount(); partition++) {
-            if ((!partitions.isEmpty() && !partitions.contains(partition))
-                    || log.getControl().getTask(partition).halt() != null
+            if (!partitions.isEmpty() && !partitions.contains(partition)) {
+                continue;
+            }
+            haltAfterLostTail(log, inspector, partition);
+            if (log.getControl().getTask(partition).halt() != null
                     || inspector
                                     .verifyTask(log.getSource().getIdentity(partition))
                                     .evidence()
@@ -62,6 +67,32 @@ public final class Reseed {
             ControlRecord halt = new ControlRecord.Halt(partition, FormerTopicIds.appendIds(reason, Map.of()));
             log.applyChange(
                     "halt task " + partition + ": " + reason,
+                    () -> log.readBack(log.getControlWriter().append(halt)));
+        }
+    }
+
+    /**
+     * Halts a task without a halt if the disk has a later commit than its changelog. No worker may have read that disk since
+     * the loss, or its halt was lost with the control topic. After a resume, such a disk can have missed that recovery.
+     */
+    static void haltAfterLostTail(DamagedLog log, TaskInspector inspector, int partition) {
+        ControlRecord.Baseline baseline = log.getControl().getBaseline(partition);
+        if (log.getControl().getTask(partition).halt() != null
+                || (baseline != null && baseline.generation() > 0)
+                || !Repin.listLogChanges(log).isEmpty()) {
+            return;
+        }
+        TaskReport.Content content = inspector.inspectTask(partition).content();
+        if (content == null || !content.identity().equals(log.getSource().getIdentity(partition))) {
+            return;
+        }
+        Verdict verdict = CopyAudit.auditAfterMarkers(inspector, log.getSource(), partition, /* isDeep= */ false);
+        CommitHeader last = log.findLastCommit(partition);
+        if (verdict.kind() == Verdict.Kind.HALT
+                && (last == null || content.commit().header().sequence() > last.sequence())) {
+            var halt = new ControlRecord.Halt(partition, verdict.reason());
+            log.applyChange(
+                    "halt task " + partition + ": " + halt.reason(),
                     () -> log.readBack(log.getControlWriter().append(halt)));
         }
     }
@@ -272,8 +303,7 @@ public final class Reseed {
     }
 
     /** A position without a topic ID belongs to the inputs that were pinned together with its disk's changelog. */
-    private static InputProgress markPositions(
-            DamagedLog log, int partition, TaskIdentity disk, InputProgress progress) {
+    static InputProgress markPositions(DamagedLog log, int partition, TaskIdentity disk, InputProgress progress) {
         Function<String, @Nullable UUID> pinnedIds = getIdsBeforeHalt(log, partition);
         TaskIdentity current = log.getSource().getIdentity(partition);
         UUID changelogId = pinnedIds.apply(log.getTopics().getChangelog());

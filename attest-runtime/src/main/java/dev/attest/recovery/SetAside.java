@@ -38,6 +38,9 @@ public final class SetAside {
                 if (verdict.kind() != Verdict.Kind.HALT) {
                     continue;
                 }
+                if (partition < log.getSource().getPartitionCount()) {
+                    Reseed.haltAfterLostTail(log, inspector, partition);
+                }
                 InputPosition lostImport = mayRepeatResults ? null : findOnlyCopyOfImport(log, inspector, partition);
                 if (!mayRepeatResults
                         && partition < log.getSource().getPartitionCount()
@@ -65,9 +68,10 @@ public final class SetAside {
             throw StateOrder.createRefusal(unorderedTasks);
         }
         if (!tasksWithLostImports.isEmpty()) {
-            throw new IllegalStateException("kept the copies of tasks " + tasksWithLostImports
-                    + ", because they have imports that the changelog and the import topic have lost. Reseed those tasks"
-                    + " from this disk, or pass --repeat-results and import the rows again");
+            throw new IllegalStateException(
+                    "kept the copies of tasks " + tasksWithLostImports
+                            + ", because they have imports that the changelog and the import topic have lost. Reseed those tasks"
+                            + " from this disk, with --skip-results if it is ahead of the results, or pass --repeat-results and import the rows again");
         }
     }
 
@@ -77,11 +81,13 @@ public final class SetAside {
                 partition < log.getSource().getPartitionCount() ? LostImports.forTask(log, partition) : null;
         TaskReport.Content content =
                 imports == null ? null : inspector.inspectTask(partition).content();
-        return imports == null || content == null
-                ? null
-                : imports.findUncommittedPosition(
-                        content.commit().header().progress(),
-                        content.identity().equals(log.getSource().getIdentity(partition)));
+        if (imports == null || content == null) {
+            return null;
+        }
+        CommitHeader commit = content.commit().header();
+        InputPosition position = imports.findUncommittedPosition(
+                commit.progress(), content.identity().equals(log.getSource().getIdentity(partition)));
+        return position != null ? position : imports.findPositionAfterDeletedImports(content.identity(), commit);
     }
 
     /** A foreign copy can be the last one of a mirrored task, or of one that has lost its changelog and not run since. */

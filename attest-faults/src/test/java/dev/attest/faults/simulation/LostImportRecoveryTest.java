@@ -106,9 +106,9 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
         assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":1,");
     }
 
-    @Test
-    @KnownBug("total without the skipped disk's import")
-    void skippedDiskWithTheImportsOfADeletedTopicIsKept() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skippedDiskWithTheImportsOfADeletedTopicIsKept(boolean importsAgain) {
         long outputEndOffset = output.getOffsets().end();
         importTotal(1_000);
         runWorker();
@@ -123,13 +123,80 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
         runAction(Repin::replaceIdentity);
 
         // The reseed skips the disk, because it is ahead of the results.
-        followRunbook(List.of(machine.getDisk()));
+        assertThatThrownBy(() -> followRunbook(List.of(machine.getDisk()))).hasMessageContaining("have imports");
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask)).hasMessageContaining("only a disk");
 
-        assertThat(runWorker())
-                .singleElement()
-                .asString()
-                .as("total without the skipped disk's import")
-                .contains("\"total_minor\":1001,");
+        if (importsAgain) {
+            runAction(log -> SetAside.moveCopies(log, PARTITIONS, StateDisk.DIRECTORY, true));
+            runAction(log -> Resume.clearHalts(log, PARTITIONS, REPEAT));
+            importTotal(1_000);
+            assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":1001,");
+        } else {
+            runAction(log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, SKIP));
+            runAction(RecoveryTestBase::setCopiesAside);
+            runAction(log -> Resume.clearHalts(log, PARTITIONS, SKIP));
+        }
+        assertNextTotal(1_101);
+    }
+
+    @Test
+    void diskThatHasLeftTheDeletedTopicIsKeptUntilTheReseed() {
+        importTotal(1_000);
+        runWorker();
+        recreateTopic(getImportTopic());
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::resumeTask);
+        runWorker();
+        changelog.loseTail(keptEndOffset);
+        publishHalt();
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::setCopiesAside)).hasMessageContaining("have imports");
+
+        followRunbook(List.of(machine.getDisk()));
+        assertNextTotal(1_100);
+    }
+
+    @Test
+    void diskWithTheImportsOfADeletedTopicIsKeptAfterAResume() {
+        importId("unrelated", streamTimeMs);
+        runWorker();
+        keptEndOffset = changelog.getOffsets().end();
+        importTotal(1_000);
+        runWorker();
+        changelog.loseTail(keptEndOffset);
+        recreateTopic(getImportTopic());
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::resumeTask);
+        assertThat(runWorker()).isEmpty();
+
+        assertThatThrownBy(() -> followRunbook(List.of(machine.getDisk()))).hasMessageContaining("have imports");
+
+        runAction(log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, REPEAT));
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        assertNextTotal(1_100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newestDiskIsReseededIfTheHaltIsLostWithTheControlTopic(boolean isSetAsideFirst) {
+        importTotal(1_000);
+        runWorker();
+        loseCommitsAndImports(0);
+        recreateTopic(environment.getTopics().getControl().topic());
+        runAction(Repin::replaceIdentity);
+
+        if (isSetAsideFirst) {
+            assertThatThrownBy(() -> runAction(RecoveryTestBase::setCopiesAside))
+                    .hasMessageContaining("have imports");
+        } else {
+            runAction(log -> Reseed.haltOrphanedTasks(log, List.of(), StateDisk.DIRECTORY));
+        }
+        runAction(log -> Reseed.writeCopies(log, log.selectHalted(List.of()), StateDisk.DIRECTORY, ResultPolicy.EXACT));
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(1_100);
     }
 
     @Test
