@@ -16,4 +16,12 @@ The search ended without a finding, and `resume` continued with a state that lac
 
 **Fix.** The search has no bound, and holds one page at a time. If it ends at deleted records, the action refuses without `--results-match` or `--repeat-results`, also if the state is complete.
 
-**Open.** A position that can belong to a mirror is refused only if every retained payment is later than the state's stream time. Nearly every mirrored output has deleted records, so a general refusal would make `--results-match` part of each failover. That option also disables the comparison of import offsets and the check for expired results after the state, which prevent likelier errors. `mirrorIsRefusedIfTheRecreatedInputHasEarlierTimestamps` shows the remaining case. A lookup of the retained IDs in the state might decide it, and was not tried. An output that was recreated, or mirrored only after the deletion, starts at offset 0 and shows no deletion.
+## The restart was expired on a mirror
+
+Nearly every mirrored output has deleted records, so a general refusal would make `--results-match` part of each failover. A mirror was refused only if every retained payment was later than the state's stream time. An output that was recreated, or mirrored after the deletion, showed no deletion at all.
+
+**Fix.** A later topic's results continue the state's payment counts. The action takes the last accepted result below the state's offset, and refuses if the state has a lower count for its merchant and currency. Unlike an ID, a count does not expire.
+
+**Test.** `mirrorIsRefusedIfTheRecreatedInputHasEarlierTimestamps`.
+
+**Cost.** Such a move reads the task's changelog once more. It needs `--results-match` if an import has lowered that merchant's count since that result.

@@ -2,7 +2,10 @@ package dev.attest.payments;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,28 @@ public final class PaymentResults {
 
     private static final String TOTAL_FIELD = ",\"total_minor\":";
 
+    private static final Pattern COUNT_PATTERN = Pattern.compile(
+            "\"currency\":\"(?<currency>\\w+)\",\"total_minor\":-?\\d+,\"payment_count\":(?<count>-?\\d+),");
+
     private PaymentResults() {}
+
+    /**
+     * Compares the payment count in {@code values}, by store name and key, with that of {@code result}. Returns nothing if
+     * either lacks it.
+     */
+    public static OptionalInt compareCount(
+            BiFunction<String, byte[], byte @Nullable []> values, byte[] merchant, byte[] result) {
+        Matcher matcher = COUNT_PATTERN.matcher(new String(result, StandardCharsets.ISO_8859_1));
+        if (!matcher.find()) {
+            return OptionalInt.empty();
+        }
+        byte[] currency = matcher.group("currency").getBytes(StandardCharsets.US_ASCII);
+        byte[] stored = values.apply(Payments.TOTALS.name(), TotalKeys.encodeKey(merchant, currency));
+        return stored == null
+                ? OptionalInt.empty()
+                : OptionalInt.of(
+                        Long.compare(Total.decode(stored).paymentCount(), Long.parseLong(matcher.group("count"))));
+    }
 
     /** Returns the status, the payment ID and the currency of {@code result}. A rejection has only its status, since it changes no state. */
     public static byte[] extractDecision(byte[] result) {

@@ -319,7 +319,7 @@ final class PositionPlan {
                 + " records with results";
         int resultCount = recreated.getResultCount();
         if (!policy.mayRepeat() && !policy.isMatchConfirmed()) {
-            String restart = recreated.describeOffsetRestart(log, progress.streamTimeMs());
+            String restart = recreated.describeOffsetRestart(log, last);
             if (restart != null) {
                 throw createRefusal(
                         state + ", and " + restart + remedy + ". Pass --results-match if the state has them");

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.log.OffsetRange;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import java.util.Iterator;
 import java.util.List;
@@ -110,10 +111,12 @@ final class RecreatedInput {
      * Describes why the input offsets can start again between the state and the matching results, or returns null. Reads
      * every retained result back to the state's topic. A result that a restarted mirror has repeated does not count.
      *
-     * @param streamTimeMs the state's stream time
+     * @param last the state's commit
      */
     @Nullable
-    String describeOffsetRestart(DamagedLog log, long streamTimeMs) {
+    String describeOffsetRestart(DamagedLog log, CommitHeader last) {
+        long streamTimeMs = last.progress().streamTimeMs();
+        RecordSummary lastAcceptedBeforeState = null;
         RecordSummary restart = null;
         RecordSummary later = null;
         boolean isComplete = !task.hasExpiredResults();
@@ -133,6 +136,9 @@ final class RecreatedInput {
                 restart = null;
             }
             later = result;
+            if (lastAcceptedBeforeState == null && result.isAccepted() && result.inputOffset() < stateOffset) {
+                lastAcceptedBeforeState = result;
+            }
             reachesStreamTime |= result.isAccepted() && result.timestampMs() <= streamTimeMs;
             if (readCount % PROGRESS_RESULT_COUNT == 0) {
                 log.printLine(
@@ -147,8 +153,14 @@ final class RecreatedInput {
         // Nearly every mirror has expired results, and --results-match would disable its other comparisons.
         boolean isAlignedAsMirror =
                 mayBeMirror && (reachesStreamTime || later == null || later.inputOffset() >= stateOffset);
-        return isComplete || isAlignedAsMirror
+        if (!isComplete && !isAlignedAsMirror) {
+            return task.output() + " has deleted earlier results, which can belong to another recreation of " + topic;
+        }
+        // An output that was recreated, or mirrored after its retention, shows no deletion. A later topic's counts
+        // continue the state's.
+        return lastAcceptedBeforeState == null || task.isCountedInState(log, last, lastAcceptedBeforeState)
                 ? null
-                : task.output() + " has deleted earlier results, which can belong to another recreation of " + topic;
+                : "it has a lower count than the result for offset " + lastAcceptedBeforeState.inputOffset()
+                        + ", as after a recreation of " + topic;
     }
 }

@@ -1,7 +1,9 @@
 package dev.attest.recovery;
 
 import dev.attest.api.Topic;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param decisionExtractor returns the decision of a result, as the job {@linkplain
  *     dev.attest.api.Handover#reportReplayedResult reports} it
  * @param valueExtractor returns the reported value of a result
+ * @param countComparator shows whether a state includes an accepted result
  */
 public record ResultFormat(
         Set<String> storeNames,
@@ -27,4 +30,11 @@ public record ResultFormat(
         Pattern resultPattern,
         Function<byte[], @Nullable String> idParser,
         UnaryOperator<byte[]> decisionExtractor,
-        UnaryOperator<byte[]> valueExtractor) {}
+        UnaryOperator<byte[]> valueExtractor,
+        CountComparator countComparator) {
+    /** Compares a stored count of accepted records with the count that a result reports. */
+    public interface CountComparator {
+        /** Returns nothing unless {@code values}, by store name and key, has the count that {@code result} reports. */
+        OptionalInt compareCount(BiFunction<String, byte[], byte @Nullable []> values, byte[] key, byte[] result);
+    }
+}

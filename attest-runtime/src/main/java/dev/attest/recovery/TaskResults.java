@@ -7,7 +7,9 @@ import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.log.OffsetRange;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
+import dev.attest.store.engine.KeyValueReplay;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -93,10 +97,26 @@ record TaskResults(
                 : null;
     }
 
-    private static @Nullable RecordSummary parseResult(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
-        Matcher matcher = format.resultPattern()
+    private static Matcher createMatcher(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
+        return format.resultPattern()
                 .matcher(new String(Objects.requireNonNullElse(record.value(), new byte[0]), UTF_8));
-        return matcher.matches() && Integer.parseInt(matcher.group("partition")) == record.partition()
+    }
+
+    /** Returns the input partition that {@code record} names, or -1 if it is no result. */
+    static int parseInputPartition(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
+        Matcher matcher = createMatcher(format, record);
+        return matcher.matches() ? Integer.parseInt(matcher.group("partition")) : -1;
+    }
+
+    private static @Nullable RecordSummary parseResult(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
+        return parseResult(format, record, record.partition());
+    }
+
+    /** Returns null unless {@code record} is a result for {@code inputPartition}. */
+    static @Nullable RecordSummary parseResult(
+            ResultFormat format, ConsumerRecord<byte[], byte[]> record, int inputPartition) {
+        Matcher matcher = createMatcher(format, record);
+        return matcher.matches() && Integer.parseInt(matcher.group("partition")) == inputPartition
                 ? new RecordSummary(
                         Long.parseLong(matcher.group("offset")),
                         Arrays.hashCode(record.key()),
@@ -110,9 +130,42 @@ record TaskResults(
                 : null;
     }
 
-    private static RecordSummary parseInput(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
+    static RecordSummary parseInput(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
         String id = record.value() == null ? null : format.idParser().apply(record.value());
         return new RecordSummary(record.offset(), Arrays.hashCode(record.key()), id, record.timestamp(), false);
+    }
+
+    /** Returns whether the state at {@code last} has at least the count that the accepted {@code result} reports. */
+    boolean isCountedInState(DamagedLog log, CommitHeader last, RecordSummary result) {
+        ResultFormat format = Objects.requireNonNull(findFormat(log));
+        AtomicReference<@Nullable ConsumerRecord<byte[], byte[]>> found = new AtomicReference<>();
+        var unused = new SummaryReader(log, output, record -> {
+                    if (!result.equals(parseResult(format, record))) {
+                        return null;
+                    }
+                    found.set(record);
+                    return result;
+                })
+                .openTail(Long.MAX_VALUE)
+                .findRecord(0);
+        ConsumerRecord<byte[], byte[]> record = found.get();
+        if (record == null || record.key() == null) {
+            return false;
+        }
+        AtomicInteger comparison = new AtomicInteger(-1);
+        log.getSource()
+                .readCommits(
+                        output.partition(),
+                        last.rebuildStart().offset(),
+                        0,
+                        ChangelogSource.UnreadableRecords.SKIP,
+                        commit -> format.countComparator()
+                                .compareCount(
+                                        (store, key) -> KeyValueReplay.findWrittenValue(commit, store, key),
+                                        record.key(),
+                                        record.value())
+                                .ifPresent(comparison::set));
+        return comparison.get() >= 0;
     }
 
     /** Returns the input offset after that of the last result, or 0. */

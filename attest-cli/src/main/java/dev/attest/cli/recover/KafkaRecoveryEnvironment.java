@@ -183,7 +183,8 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
                 PaymentResults::extractDecision,
-                PaymentResults::extractTotal);
+                PaymentResults::extractTotal,
+                PaymentResults::compareCount);
     }
 
     @Override

@@ -187,7 +187,8 @@ final class RecoverProcess implements RecoveryEnvironment {
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
                 PaymentResults::extractDecision,
-                PaymentResults::extractTotal);
+                PaymentResults::extractTotal,
+                PaymentResults::compareCount);
     }
 
     @Override

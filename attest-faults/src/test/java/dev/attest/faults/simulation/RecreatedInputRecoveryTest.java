@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
+import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import java.util.List;
@@ -165,20 +165,32 @@ class RecreatedInputRecoveryTest extends PaymentRecoveryTestBase {
     void mirrorIsRefusedIfAllRetainedResultsAreLaterThanTheState() {
         streamTimeMs += 1;
 
-        assertThat(moveToMirrorAfterExpiredRestart()).hasMessageContaining("has deleted earlier results");
+        assertThat(moveToMirrorAfterExpiredRestart(/* expiresBeforeMirroring= */ false))
+                .hasMessageContaining("has deleted earlier results");
     }
 
-    @Test
-    @KnownBug("move without the recreated topic's payments")
-    void mirrorIsRefusedIfTheRecreatedInputHasEarlierTimestamps() {
-        assertThat(moveToMirrorAfterExpiredRestart())
-                .as("move without the recreated topic's payments")
-                .isNotNull();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mirrorIsRefusedIfTheRecreatedInputHasEarlierTimestamps(boolean expiresBeforeMirroring) {
+        assertThat(moveToMirrorAfterExpiredRestart(expiresBeforeMirroring))
+                .hasMessageContainingAll("a lower count than the result for offset 1", "Reseed from a newer disk");
+
+        runAction(log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, REPEAT));
+        runAction(RecoveryTestBase::setCopiesAside);
+        // The last result of the former topic has expired.
+        var policy = new ResultPolicy(false, false, /* isMatchConfirmed= */ true);
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, 2L), false, policy));
+        runAction(RecoveryTestBase::resumeTask);
+        assertNextTotal(102);
     }
 
     /** Returns the refusal of the move, or null. */
-    private Throwable moveToMirrorAfterExpiredRestart() {
+    private Throwable moveToMirrorAfterExpiredRestart(boolean expiresBeforeMirroring) {
         recreateInputAndProcess("first", "second");
+        if (expiresBeforeMirroring) {
+            var results = output.readCommitted(0);
+            output.deleteBefore(results.get(results.size() - 1).offset());
+        }
         environment.cluster().setClusterId("mirror");
         recreateTopic(environment.getTopics().getChangelog());
         recreateTopic(getImportTopic());
