@@ -10,4 +10,12 @@ An independent tester of the operator's tools restored a backup, let the new app
 
 **Test.** The `resume` cases of `RestoreSuccessionIT`.
 
-**Open.** The notes are lost with the replaced application's control topic. After the successor's reset, `repin` and `resume` exit with 0, and its results repeat: `RestoreLimitsIT#replacedApplicationWithoutItsControlTopicRepeatsNoResultOfAResetSuccessor`.
+## The notes were lost with the control topic
+
+`repin` and `resume` then exited with 0, and the successor's results repeated.
+
+**Fix.** Such a `repin` reads the last result of each output partition (`LaterResults`). If one belongs to a record that its task has not read, it halts the tasks, so that `resume` replays that input or refuses.
+
+**Tests.** `RestoreLimitsIT#replacedApplicationWithoutItsControlTopicRepeatsNoResultOfAResetSuccessor` and `RestoreSuccessionIT#resumeWithAKeyHashOutputIsRefusedAfterALostControlTopic`.
+
+**Open.** The successor's imports, and its results that are in another output or have expired, leave no record after both deletions. The topics then equal those of an application that was never replaced, so no check can refuse only this case: `RestoreSuccessionIT#importOfAResetSuccessorIsNoticedAfterALostControlTopic`. `repin` also misses results that a third application's follow in every partition, and finds no output in commits of feature level 1.

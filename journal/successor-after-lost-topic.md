@@ -10,7 +10,7 @@
 
 **First attempt.** It compared every input by name, and relied on the changelogs alone. A second tester showed that a retired application and a restore into another output then counted as successors, and that an application which had run after its backup had none.
 
-**Open.** That last case remains if the new application has no record either, and has not replayed the results since the backup. Accepting any position up to the other application's would refuse unrelated applications on the same input. Storing the predecessors in the tasks' state was not tried.
+**Second attempt.** That last case remained if the new application had no record either, and had not replayed the results since the backup. Commits name their outputs, so an application now also counts as a successor if it has the same output and input topic ID, and has taken over at a higher offset than the other one. That needs no new state.
 
 **Tests.** `RestoreHistoryIT`: `replacedApplicationStaysHaltedAfterATopicIsLost` and the three tests after it.
 

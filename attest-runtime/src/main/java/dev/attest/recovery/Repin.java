@@ -85,6 +85,9 @@ public final class Repin {
         for (int partition = 0; partition < taskCount; partition++) {
             invalidatePositions(log, partition, formerIds, isSameCluster);
         }
+        if (pinned.isEmpty()) {
+            LaterResults.haltTasks(log);
+        }
         writeIdentity(
                 log,
                 "pin the current topics " + actual.topics().keySet(),

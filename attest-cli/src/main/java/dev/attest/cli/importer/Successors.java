@@ -4,6 +4,7 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
@@ -13,7 +14,9 @@ import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -36,12 +39,21 @@ public final class Successors {
 
     /** Returns why {@code applicationId} must stay halted, if it must. */
     public static Optional<String> describeReplacement(ConnectionOptions connection, String applicationId) {
-        try (Admin admin = connection.connectAdmin();
-                RangeReader reader = new RangeReader(connection);
+        try (Admin admin = connection.connectAdmin()) {
+            return describeReplacement(
+                    connection,
+                    applicationId,
+                    admin,
+                    ClusterAdmin.getResult(admin.listTopics().names()));
+        }
+    }
+
+    /** A concurrent reset can have deleted some of {@code topicNames}. */
+    static Optional<String> describeReplacement(
+            ConnectionOptions connection, String applicationId, Admin admin, Set<String> topicNames) {
+        try (RangeReader reader = new RangeReader(connection);
                 Log log = KafkaLog.connect(connection.createConfig(), applicationId)) {
-            Set<String> topicNames =
-                    new HashSet<>(ClusterAdmin.getResult(admin.listTopics().names()));
-            return new Successors(connection, reader, log, topicNames)
+            return new Successors(connection, reader, log, new HashSet<>(topicNames))
                     .findSuccessor(applicationId, admin)
                     .map(id -> "application " + id + " has replaced " + applicationId
                             + " or begun its cut-over, so both would write each result. To go back, restore a backup of "
@@ -114,7 +126,10 @@ public final class Successors {
         }
     }
 
-    /** Returns whether each task of {@code id} has taken over where the same task of {@code ownId} has stopped. */
+    /**
+     * Returns whether each task of {@code id} has taken over where the same task of {@code ownId} has stopped, or one has
+     * {@linkplain #isLaterWriter taken over its output}.
+     */
     private boolean continuesInput(String id, String ownId) {
         if (!topicNames.contains(Topics.createInternal(id).getChangelog())) {
             return false;
@@ -122,27 +137,39 @@ public final class Successors {
         try (var changelog = openChangelog(id);
                 var ownChangelog = openChangelog(ownId)) {
             boolean hasHandover = false;
+            boolean hasOtherPosition = false;
             for (int task = 0;
                     task < Math.min(changelog.getPartitionCount(), ownChangelog.getPartitionCount());
                     task++) {
                 InputProgress progress = TaskReports.readLastProgress(changelog, task);
-                for (var position : TaskReports.readLastProgress(ownChangelog, task)
-                        .positions()
-                        .entrySet()) {
+                InputProgress own = TaskReports.readLastProgress(ownChangelog, task);
+                for (var position : own.positions().entrySet()) {
                     HandoverState handover = HandoverState.fromProgress(progress, position.getKey());
                     long offset = position.getValue().offset();
                     if (handover.startOffset() >= 0) {
-                        if (offset < handover.startOffset() || (handover.isFinal() && offset > handover.endOffset())) {
-                            return false;
+                        if (isLaterWriter(progress, own, position.getKey())) {
+                            return true;
                         }
+                        hasOtherPosition |= offset < handover.startOffset()
+                                || (handover.isFinal() && offset > handover.endOffset());
                         hasHandover = true;
                     }
                 }
             }
-            return hasHandover;
+            return hasHandover && !hasOtherPosition;
         } catch (LogDamageException | StoreException e) {
             return false;
         }
+    }
+
+    /** Returns whether {@code other} has an output of {@code own}, and has taken over {@code input} at a higher offset. */
+    private static boolean isLaterWriter(InputProgress other, InputProgress own, String input) {
+        return HandoverState.fromProgress(other, input).endOffset()
+                        > HandoverState.fromProgress(own, input).endOffset()
+                && Objects.equals(other.topicIds().get(input), own.topicIds().get(input))
+                && !Collections.disjoint(
+                        OutputPartitionCounts.parseCounts(other).keySet(),
+                        OutputPartitionCounts.parseCounts(own).keySet());
     }
 
     private ChangelogSource openChangelog(String id) {
@@ -155,7 +182,11 @@ public final class Successors {
             return Optional.empty();
         }
         // The consumer reports a missing ACL at once.
-        var unused = reader.fetchRanges(Topics.createInternal(id).getControl().topic());
+        String controlTopic = Topics.createInternal(id).getControl().topic();
+        if (reader.fetchRanges(controlTopic).isEmpty()) {
+            // readMetadata would fail only after its timeout.
+            throw new IllegalStateException("topic " + controlTopic + " no longer exists; run the command again");
+        }
         return Optional.of(readMetadata(id))
                 .filter(metadata -> !metadata.describeOutput().isEmpty());
     }

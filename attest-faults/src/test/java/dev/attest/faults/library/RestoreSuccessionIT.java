@@ -3,12 +3,16 @@ package dev.attest.faults.library;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.cli.importer.SuccessorSearch;
+import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -78,12 +82,47 @@ class RestoreSuccessionIT {
             target.cutOver(backup).requireExitCode(0);
             source.sendPayment(0, "m", "b", 10);
             assertThat(source.readResults(2)).hasSize(2);
+            Set<String> topicNames =
+                    ClusterAdmin.getResult(cluster.getAdmin().listTopics().names());
+            assertThat(SuccessorSearch.describeReplacement(cluster, "resumed", topicNames))
+                    .isPresent();
             resetApplication(target);
+            assertThat(SuccessorSearch.describeReplacement(cluster, "resumed", topicNames))
+                    .as("successor that is reset after the listing of topics")
+                    .isEmpty();
 
             source.runRecover("resume");
             source.startWorker();
             source.sendPayment(0, "m", "c", 1);
 
+            assertThat(source.readResults(3).get(2)).contains("\"total_minor\":111,");
+        }
+    }
+
+    @Test
+    void resumeWithAKeyHashOutputIsRefusedAfterALostControlTopic() throws IOException {
+        try (var source = createApplication("hashed", "hashed");
+                var target = createApplication("hashed.reset", "hashed");
+                var restored = createApplication("hashed.restored", "hashed")) {
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .createPartitions(Map.of("hashed-output", NewPartitions.increaseTo(2)))
+                    .all());
+            ExportedState backup = exportFirstPayment(source);
+            importBackup(target, backup, "--output=hashed-output");
+            target.cutOver(backup).requireExitCode(0);
+            source.sendPayment(0, "m", "b", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            resetApplication(target);
+            assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
+                    .contains("the output does not tell");
+            recreateControlTopic(source);
+
+            assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
+                    .contains("the output does not tell");
+
+            importBackup(restored, backup, "--output=hashed-output");
+            restored.cutOver(backup).requireExitCode(0);
+            source.sendPayment(0, "m", "c", 1);
             assertThat(source.readResults(3).get(2)).contains("\"total_minor\":111,");
         }
     }
@@ -138,6 +177,27 @@ class RestoreSuccessionIT {
     }
 
     @Test
+    @KnownBug("total with the import of the reset successor")
+    void importOfAResetSuccessorIsNoticedAfterALostControlTopic() throws IOException {
+        try (var source = createApplication("unnoted", "unnoted");
+                var target = createApplication("unnoted.next", "unnoted")) {
+            ExportedState backup = exportFirstPayment(source);
+            importBackup(target, backup, "--output=unnoted-output");
+            target.cutOver(backup).requireExitCode(0);
+            target.importTotals("m,EUR,5000,5").requireExitCode(0);
+            resetApplication(target);
+            recreateControlTopic(source);
+            source.runRecover("resume");
+            source.startWorker();
+            source.sendPayment(0, "m", "b", 10);
+
+            assertThat(source.readResults(2).get(1))
+                    .as("total with the import of the reset successor")
+                    .contains("\"total_minor\":5110,");
+        }
+    }
+
+    @Test
     void resumeIsRefusedIfAResetSuccessorRevertedATotal() throws IOException {
         try (var source = createApplication("corrected", "corrected");
                 var target = createApplication("reverting", "corrected")) {
@@ -154,6 +214,13 @@ class RestoreSuccessionIT {
             assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
                     .contains("import the rows again");
         }
+    }
+
+    private static void recreateControlTopic(MigratingApplication application) {
+        String topic = application.getJob().getApplicationId() + "-control";
+        ClusterAdmin.getResult(cluster.getAdmin().deleteTopics(List.of(topic)).all());
+        ClusterAdmin.createTopic(cluster.getAdmin(), topic, 1, Map.of("cleanup.policy", "compact"));
+        application.runRecover("repin");
     }
 
     private static void resetApplication(MigratingApplication application) {
