@@ -90,7 +90,7 @@ record LostImports(DamagedLog log, TopicPartition partition) {
         UUID loggedId = logged.topicIds().get(topic);
         long loggedOffset = logged.offsets().getOrDefault(topic, FormerPositions.getOffset(last.progress(), topic));
         InputPosition inLog = last.progress().positions().get(topic);
-        boolean isLogFormer = inLog == null || inLog.offset() < 0
+        boolean isLogFormer = (inLog == null || inLog.offset() < 0)
                 ? FormerPositions.isFormer(position)
                 : FormerPositions.isFormer(inLog) || (loggedId != null && !loggedId.equals(log.getTopicId(topic)));
         if (!isLogFormer) {

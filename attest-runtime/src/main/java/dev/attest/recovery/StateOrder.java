@@ -143,7 +143,7 @@ final class StateOrder {
         boolean isLoggedClaimFormer =
                 loggedSource.claimOffset() >= log.getControl().getPosition();
         boolean hasDecreasingClaim = direction * Long.compare(diskSource.claimOffset(), loggedSource.claimOffset()) < 0;
-        boolean hasClaimConflict = isDiskClaimFormer || isLoggedClaimFormer
+        boolean hasClaimConflict = (isDiskClaimFormer || isLoggedClaimFormer)
                 // With equal progress, only the order of the claims can exclude a lost fork.
                 ? hasEqualProgress && (hasDecreasingClaim || isDiskClaimFormer != isLoggedClaimFormer)
                 : hasDecreasingClaim;
