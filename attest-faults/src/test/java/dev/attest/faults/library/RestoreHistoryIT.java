@@ -4,7 +4,6 @@ import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
@@ -329,7 +328,6 @@ class RestoreHistoryIT {
     }
 
     @Test
-    @KnownBug("pin the current topics")
     void applicationThatRanAfterItsBackupStaysHaltedWithoutBothControlTopics() throws IOException {
         assertReplacedApplicationStaysHalted("control next-control", 1, /* deletesResults= */ true);
     }

@@ -202,7 +202,6 @@ class RestoreLimitsIT {
     }
 
     @Test
-    @KnownBug("results of three payments")
     void replacedApplicationWithoutItsControlTopicRepeatsNoResultOfAResetSuccessor() throws IOException {
         try (var source = createApplication("replaced", "replaced");
                 var target = createApplication("removed", "replaced")) {
