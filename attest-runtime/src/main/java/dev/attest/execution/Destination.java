@@ -48,7 +48,7 @@ final class Destination {
 
     /** Returns {@code headers} and, for a stage that is buffered, the {@link StageOrigin} of the current call. */
     Header[] completeHeaders(Headers headers) {
-        StageOrigin origin = isStage ? scope.findOrigin() : null;
+        StageOrigin origin = isStage ? scope.findOrigin(topic) : null;
         return (origin == null ? headers : new RecordHeaders(headers).add(origin.encodeHeader())).toArray();
     }
 

@@ -50,6 +50,9 @@ final class StageDepths {
     private static final int FIRST_STAGE_FIELD = 4;
     private static final int FIRST_STORE_PART = 3;
 
+    /** The first byte of a source ID is below this value, because a {@link StageBuffer} reserves its two high bits. */
+    private static final int DEPTH_TAG_LIMIT = 64;
+
     private final Layout layout;
     private final int layoutId;
     private final StreamClocks clocks;
@@ -220,10 +223,22 @@ final class StageDepths {
         stages.forEach((topic, stage) -> stage.mergeDepth = mergeDepths.applyAsInt(topic));
     }
 
-    /** Returns the source ID for a {@link StageBuffer}. Each depth of a task is a source, because a lower one can run ahead. */
-    long computeSourceId(String topic, StageOrigin origin) {
-        long addedDepth = origin.layoutId() == layoutId ? Math.max(0, getStage(topic).mergeDepth - origin.depth()) : 0;
-        return origin.sourceId() | (addedDepth << (Long.SIZE - Byte.SIZE));
+    /**
+     * Returns {@code origin} with the source ID for a record that this task writes to {@code topic}. Each depth below the
+     * stage's merge depth is a separate source of the {@link StageBuffer}, because it can run ahead. The writer sets the ID,
+     * because the reader can have another layout ({@code journal/writer-depths-after-added-stage.md}).
+     */
+    StageOrigin assignSourceId(String topic, StageOrigin origin) {
+        Stage stage = stages.get(topic);
+        if (stage == null || origin.depth() >= stage.mergeDepth) {
+            return origin;
+        }
+        long depthTag = Math.max(1, DEPTH_TAG_LIMIT - origin.depth());
+        return new StageOrigin(
+                origin.depth(),
+                origin.sourceId() | (depthTag << (Long.SIZE - Byte.SIZE)),
+                origin.layoutId(),
+                origin.dueTimeMs());
     }
 
     void saveAttribute(Map<String, String> attributes) {

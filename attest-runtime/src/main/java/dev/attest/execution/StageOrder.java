@@ -405,12 +405,7 @@ final class StageOrder {
         heldSources.recordOrigin(origin);
         levels.get(depths.assignDepth(stage.getTopic(), origin))
                 .getBuffer(stages.indexOf(stage))
-                .addRecord(
-                        record,
-                        records.getDefect(),
-                        depths.computeSourceId(stage.getTopic(), origin),
-                        timeMs,
-                        origin.dueTimeMs());
+                .addRecord(record, records.getDefect(), origin.sourceId(), timeMs, origin.dueTimeMs());
         stage.getQueue().removeFirst();
         return TaskExecution.computeUnits(record.serializedValueSize());
     }

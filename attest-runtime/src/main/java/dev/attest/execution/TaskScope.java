@@ -261,18 +261,20 @@ final class TaskScope implements TaskContext {
         return inputTopics.indexOf(topic);
     }
 
-    /** Returns the origin of the current call's records, or null without a {@link StageOrder}. */
+    /** Returns the origin of the current call's records in {@code topic}, or null without a {@link StageOrder}. */
     @Nullable
-    StageOrigin findOrigin() {
+    StageOrigin findOrigin(String topic) {
         StreamClocks clocks = time.getClocks();
         return stageDepths == null
                 ? null
-                : StageOrigin.create(
-                        clocks.getDepth() + 1,
-                        getPartition(),
-                        currentInput == null ? 0 : currentInput.getInputId(),
-                        stageDepths.findLayoutId(),
-                        time.getDueTimeMs());
+                : stageDepths.assignSourceId(
+                        topic,
+                        StageOrigin.create(
+                                clocks.getDepth() + 1,
+                                getPartition(),
+                                currentInput == null ? 0 : currentInput.getInputId(),
+                                stageDepths.findLayoutId(),
+                                time.getDueTimeMs()));
     }
 
     boolean isRecordRepartitioned() {
