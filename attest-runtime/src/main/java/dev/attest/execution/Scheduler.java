@@ -145,6 +145,7 @@ final class Scheduler {
         long timeMs = Math.min(targetMs, findNextHandlerTimeMs());
         time.setRevertTimeMs(clocks.getDepth() == 0 ? Math.min(time.getStreamTimeMs(), timeMs - 1) : -1);
         time.setStreamTimeMs(timeMs);
+        time.setTieIndex(0);
         try {
             return runNextDue();
         } finally {

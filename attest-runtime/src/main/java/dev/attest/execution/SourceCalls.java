@@ -98,6 +98,7 @@ final class SourceCalls {
      */
     void checkStageRecord(String topic, long timestampMs, @Nullable InputChecks input) {
         tableDepth.recordStageRecord(input);
+        scope.getTime().recordStageTimestamp(timestampMs);
         long timeMs = Math.min(timestampMs, scope.getTime().getUntimedTimestampMs());
         if (scheduler != null
                 && timeMs > 0

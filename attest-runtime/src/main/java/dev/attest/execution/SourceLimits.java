@@ -1,39 +1,48 @@
 package dev.attest.execution;
 
+import dev.attest.program.DrainLimit;
 import dev.attest.program.ExecutionContext;
-import dev.attest.runtime.Request;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The offsets at which the sources of all tasks stop while their worker empties the repartition stages. They are the ends
- * at about one moment, so no source keeps a backlog for which the stages would have to wait.
- */
+/** The offsets at which the {@link DrainLimit} has stopped the sources, while their worker empties the repartition stages. */
 final class SourceLimits {
     private final List<String> sources;
     private final ExecutionContext context;
-    private @Nullable Request<Map<TopicPartition, Long>> offsets;
+    private final DrainLimit limit;
 
     SourceLimits(List<String> sources, ExecutionContext context) {
         this.sources = sources;
         this.context = context;
+        limit = context.queries().getDrainLimit();
     }
 
     /** Returns the limits, of which there are none unless the worker drains. */
     Map<TopicPartition, Long> pollOffsets() {
-        if (!context.queries().isDraining()) {
-            return Map.of();
-        }
-        if (offsets == null) {
-            offsets = context.queries().requestDrainOffsets(sources);
-        }
-        return offsets.poll() ? offsets.getResult() : Map.of();
+        return context.queries().isDraining() ? limit.getStopOffsets() : Map.of();
     }
 
-    boolean isReached(InputRunner<?, ?> source) {
-        Long limit = pollOffsets().get(new TopicPartition(source.getTopic(), context.partition()));
-        return limit != null && source.getQueue().hasReached(limit);
+    /** Returns the latest time up to {@code timeMs} that stream time may reach without passing a stopped source. */
+    long admitTime(long timeMs) {
+        return context.queries().isDraining() ? limit.admitTime(timeMs) : timeMs;
+    }
+
+    /** Returns a number that changes whenever stopped sources resume. */
+    int getResetCount() {
+        return limit.getResetCount();
+    }
+
+    /** Returns whether {@code input} is a source whose first record is above the limit. Any other record is admitted for good. */
+    boolean isReached(InputRunner<?, ?> input) {
+        InputQueue queue = input.getQueue();
+        return context.queries().isDraining()
+                && sources.contains(input.getTopic())
+                && queue.fill()
+                && !limit.admitRecord(
+                        queue.getPartition(),
+                        queue.getPosition().offset(),
+                        queue.getFirstOffset(),
+                        input.getChecks().getMergeTimeMs());
     }
 }

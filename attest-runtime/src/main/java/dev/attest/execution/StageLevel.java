@@ -28,6 +28,7 @@ final class StageLevel {
             long maxMergeTimeMs,
             List<Long> stageOffsets,
             List<SourceEnd> sourceEnds,
+            int drainResetCount,
             InputBarrier barrier) {}
 
     /** @param stableOffset the last stable offset before the barrier's creation; {@code offset} includes open transactions */
@@ -150,12 +151,21 @@ final class StageLevel {
                         .map(source ->
                                 new SourceEnd(source, source.getQueue().getEndOffset(), source.requestEndOffset()))
                         .toList(),
+                limits.getResetCount(),
                 barriers.apply(timeMs));
     }
 
     private long continueCycle(Cycle current, Scheduler dueWork, ToLongFunction<InputRunner<?, ?>> processRecord) {
         InputRunner<?, ?> source = areSourcesWaiting.getAsBoolean() ? sources.selectInput() : null;
+        if (source != null && limits.isReached(source)) {
+            source = null;
+        }
         boolean isSourceRequired = !hasReachedSourceEnds(current);
+        if (current.drainResetCount() != limits.getResetCount()) {
+            // The barrier can have skipped the records of sources that have resumed.
+            endCycle();
+            return 1;
+        }
         if (source == null && isSourceRequired) {
             return 0;
         }
@@ -166,7 +176,8 @@ final class StageLevel {
         boolean isAfterHandler =
                 source != null && sourceTimeMs >= current.barrier().getNextHandlerTimeMs();
         if (source != null && isAfterHandler && sourceTimeMs > requestedTimeMs) {
-            requestedTimeMs = source.getChecks().findLatestFetchedTimeMs();
+            requestedTimeMs =
+                    Math.max(sourceTimeMs, limits.admitTime(source.getChecks().findLatestFetchedTimeMs()));
         }
         // A record that the barrier does not cover waits for the next cycle.
         isSourceRequired &= source != null && !isAfterHandler && wasStable(current, source);

@@ -49,6 +49,7 @@ final class TaskExecution implements Execution {
     private final @Nullable IdleTime idleTime;
     private final @Nullable StageTime stageTime;
     private final @Nullable StageOrder stageOrder;
+    private final SourceDrain sourceDrain;
 
     /** The rows that a previous version's {@link StageOrder} has kept, if this version has none. */
     private final @Nullable RowVersions remainingVersions;
@@ -102,6 +103,7 @@ final class TaskExecution implements Execution {
         List<InputRunner<?, ?>> sources = inputs.stream()
                 .filter(input -> !input.getChecks().isRepartitionStage())
                 .toList();
+        sourceDrain = new SourceDrain(inputs, sources, scope.getTaskCount(), context);
         remainingVersions = hasBuffer && !isOrdered ? VersionedTable.addTables(sources, scope, context) : null;
         groups = stageOrder == null ? MergeGroup.createGroups(inputs) : stageOrder.listGroups();
         runners.addAll(inputs);
@@ -144,6 +146,9 @@ final class TaskExecution implements Execution {
             recentRecords.clear();
             if (stageTime != null) {
                 idleTargetMs = Math.max(idleTargetMs, stageTime.pollTimeMs());
+            }
+            if (stageOrder != null) {
+                sourceDrain.pollRound();
             }
             scope.setRemovalApplied(false);
             for (MergeGroup group : groups) {
@@ -366,7 +371,10 @@ final class TaskExecution implements Execution {
                 return 1;
             }
             if (stageOrder != null) {
-                return stageOrder.runStep(group, dueWork, input -> processRecord(input, dueWork));
+                return stageOrder.runStep(
+                        group,
+                        dueWork,
+                        input -> sourceDrain.admitFirstRecord(input) ? processRecord(input, dueWork) : 0);
             }
             if (remainingVersions != null
                     && remainingVersions.purgeVersion(scope.getTime().getStreamTimeMs())) {
@@ -396,6 +404,13 @@ final class TaskExecution implements Execution {
             return 1;
         }
         scope.beginRecord(input.getChecks());
+        if (stageOrder != null || remainingVersions != null) {
+            boolean isMergedAtDepth1 = input.getMode() == InputMode.MERGED
+                    && !input.getChecks().isRepartitionStage()
+                    && scope.getTime().getClocks().getDepth() > 0;
+            scope.getTime()
+                    .setTieIndex(isMergedAtDepth1 ? scope.findInputIndex(input.getTopic()) : TaskTime.AFTER_ALL_INPUTS);
+        }
         if (stageOrder != null) {
             scope.getTime().getClocks().setCause(Set.of(input.getTopic()));
             scope.getLookups().replaceCaller(scope.getLookups().getProcessor(input.getTopic()));
@@ -421,6 +436,7 @@ final class TaskExecution implements Execution {
         processedCount++;
         scope.setRemovalApplied(isRemoved);
         if (stageOrder != null) {
+            sourceDrain.recordStageTimestamp(input, scope.getTime().getMaxStageTimestampMs());
             recentRecords.add(new RecordId(input.getTopic(), scope.getPartition(), offset));
         }
         return computeUnits(valueBytes);

@@ -13,6 +13,10 @@ public final class TaskTime {
     /** A timestamp that leads the brokers' clock by more is invalid, as is a negative one. */
     public static final long MAX_LEAD_MS = 3_600_000;
 
+    /** The {@linkplain #getTieIndex tie index} of a call that follows the rows of its own time. */
+    static final int AFTER_ALL_INPUTS = Integer.MAX_VALUE;
+
+    private static final String TIE_ATTRIBUTE_NAME = "table-tie";
     private static final String ATTRIBUTE_PREFIX = "time:";
     private static final String PENDING_ATTRIBUTE_NAME = "pending-time";
     private static final String PENDING_VALUE_PREFIX = "1;";
@@ -26,6 +30,9 @@ public final class TaskTime {
     private long untimedTimestampMs;
     private long minWriteTimeMs;
     private boolean isDeferred;
+    private long maxStageTimestampMs = Long.MIN_VALUE;
+    private int tieIndex = AFTER_ALL_INPUTS;
+    private boolean isTieIndexSaved;
 
     /** The {@link StageOrigin#dueTimeMs} of the current call's records. */
     private long dueTimeMs;
@@ -131,6 +138,25 @@ public final class TaskTime {
         isDeferred = true;
     }
 
+    /** Reads the tie index of {@code progress} and saves it from now on, because a commit can precede a due handler. */
+    void restoreTieIndex(InputProgress progress) {
+        String value = progress.attributes().get(TIE_ATTRIBUTE_NAME);
+        tieIndex = value == null ? AFTER_ALL_INPUTS : Integer.parseInt(value);
+        isTieIndexSaved = true;
+    }
+
+    /**
+     * Returns the index of the first declared input whose rows of the write time follow the current call. A handler has the
+     * index of the record that has scheduled it for a past time, and 0 if stream time has advanced to it.
+     */
+    int getTieIndex() {
+        return tieIndex;
+    }
+
+    void setTieIndex(int index) {
+        tieIndex = index;
+    }
+
     long getPendingTimeMs() {
         return pendingTimeMs;
     }
@@ -182,7 +208,17 @@ public final class TaskTime {
         dueTimeMs = timeMs;
     }
 
+    void recordStageTimestamp(long timestampMs) {
+        maxStageTimestampMs = Math.max(maxStageTimestampMs, timestampMs);
+    }
+
+    /** Returns the highest timestamp that the current step has written to a stage, or {@link Long#MIN_VALUE}. */
+    long getMaxStageTimestampMs() {
+        return maxStageTimestampMs;
+    }
+
     void endRecord() {
+        maxStageTimestampMs = Long.MIN_VALUE;
         dueTimeMs = 0;
         clocks.setDepth(clocks.getMaxDepth());
         isRecordUntimed = false;
@@ -196,6 +232,11 @@ public final class TaskTime {
 
     void saveAttributes(Map<String, String> attributes) {
         clocks.saveAttribute(attributes);
+        if (isTieIndexSaved && tieIndex != AFTER_ALL_INPUTS) {
+            attributes.put(TIE_ATTRIBUTE_NAME, Integer.toString(tieIndex));
+        } else {
+            attributes.remove(TIE_ATTRIBUTE_NAME);
+        }
         queryTimes.saveAttribute(clocks, attributes);
         long latestMs = Math.max(pendingTimeMs, clocks.getTimeMs(0));
         if (latestMs > getStreamTimeMs()) {

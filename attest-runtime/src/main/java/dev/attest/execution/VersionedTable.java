@@ -26,6 +26,7 @@ final class VersionedTable implements KeyValueBuffer {
     private final RowVersions versions;
     private final List<InputRunner<?, ?>> inputs;
     private final TaskTime time;
+    private final int firstInputIndex;
 
     VersionedTable(String storeName, List<InputRunner<?, ?>> inputs, RowVersions versions, TaskScope scope) {
         tableId = RowVersions.computeTableId(storeName);
@@ -33,6 +34,7 @@ final class VersionedTable implements KeyValueBuffer {
         this.versions = versions;
         this.inputs = inputs;
         time = scope.getTime();
+        firstInputIndex = scope.findInputIndex(inputs.get(0).getTopic());
     }
 
     /** Versions the store of each merged {@code materialize} input among {@code sources}, and returns the replaced rows. */
@@ -51,6 +53,9 @@ final class VersionedTable implements KeyValueBuffer {
         }
         inputsByStore.forEach((name, inputs) ->
                 scope.getStores().addVersionedTable(name, new VersionedTable(name, inputs, versions, scope)));
+        if (!inputsByStore.isEmpty()) {
+            scope.getTime().restoreTieIndex(context.progress());
+        }
         return versions;
     }
 
@@ -77,7 +82,7 @@ final class VersionedTable implements KeyValueBuffer {
         byte[] key = versions.findFirstKey(tableId, from, endKey);
         long byteCount = 0;
         for (int count = 0; key != null && count < limit && byteCount < ScanPage.MAX_BYTES; count++) {
-            Version version = versions.findVersion(tableId, key, time.getWriteTimeMs());
+            Version version = versions.findVersion(tableId, key, getReadTimeMs());
             byte[] value = version == null ? null : version.value();
             if (value != null) {
                 entries.put(key, Arrays.copyOf(value, Math.min(value.length, maxValueBytes)));
@@ -160,10 +165,15 @@ final class VersionedTable implements KeyValueBuffer {
     }
 
     private @Nullable Version findVersion(byte[] key) {
-        return isCallBehind() ? versions.findVersion(tableId, key, time.getWriteTimeMs()) : null;
+        return isCallBehind() ? versions.findVersion(tableId, key, getReadTimeMs()) : null;
     }
 
     private boolean isCallBehind() {
-        return versions.getLatestTimeMs(tableId) > time.getWriteTimeMs();
+        return versions.getLatestTimeMs(tableId) > getReadTimeMs();
+    }
+
+    /** Excludes the rows of the write time if a merge would process them after the current call. */
+    private long getReadTimeMs() {
+        return time.getWriteTimeMs() - (time.getTieIndex() <= firstInputIndex ? 1 : 0);
     }
 }

@@ -55,9 +55,9 @@ public interface LogQueries {
     /** Gives positions in {@code inputs} that the tasks have committed. They can be old, and some can be missing. */
     Request<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets(List<String> inputs);
 
-    /** Like {@link #requestEndOffsets}, but all tasks of a worker that {@link #isDraining} get the same answer. */
-    default Request<Map<TopicPartition, Long>> requestDrainOffsets(List<String> inputs) {
-        return requestEndOffsets(inputs);
+    /** Returns the limit that all tasks of a worker share while it {@link #isDraining}. */
+    default DrainLimit getDrainLimit() {
+        return new DrainLimit();
     }
 
     /** Once this succeeds, no query skips the task {@code partition} because it has reported {@code hash}. */

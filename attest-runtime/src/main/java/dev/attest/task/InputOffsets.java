@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /** The offsets of all tasks in some inputs. The tasks of a worker share concurrent calls. Thread-safe. */
 final class InputOffsets {
@@ -22,7 +21,6 @@ final class InputOffsets {
     private final SharedCall<Map<TopicPartition, Long>> endOffsets = new SharedCall<>(this::fetchEndOffsets);
     private final SharedCall<Map<TopicPartition, PublishedOffset>> committedOffsets =
             new SharedCall<>(this::fetchCommittedOffsets);
-    private @Nullable CompletableFuture<Map<TopicPartition, Long>> drainOffsets;
 
     InputOffsets(Log log, List<String> inputs, int taskCount, Supplier<FeatureLevel> level) {
         this.level = level;
@@ -34,14 +32,6 @@ final class InputOffsets {
 
     CompletableFuture<Map<TopicPartition, Long>> requestEndOffsets() {
         return endOffsets.requestResult();
-    }
-
-    /** Gives the end offsets of the first call that succeeds. */
-    synchronized CompletableFuture<Map<TopicPartition, Long>> requestDrainOffsets() {
-        if (drainOffsets == null || drainOffsets.isCompletedExceptionally()) {
-            drainOffsets = fetchEndOffsets();
-        }
-        return drainOffsets.copy();
     }
 
     CompletableFuture<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets() {

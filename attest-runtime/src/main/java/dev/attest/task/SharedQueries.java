@@ -10,6 +10,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
+import dev.attest.program.DrainLimit;
 import dev.attest.program.LogQueries;
 import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Clock;
@@ -34,6 +35,7 @@ public final class SharedQueries {
     private final ControlWriter control;
     private final BrokerClock brokerClock;
     private final MajorityClock majorityClock;
+    private final DrainLimit drainLimit = new DrainLimit();
     private volatile boolean isDraining;
     private final Map<TopicSize, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
     private final Map<List<String>, InputOffsets> inputOffsets = new ConcurrentHashMap<>();
@@ -126,8 +128,8 @@ public final class SharedQueries {
             }
 
             @Override
-            public Request<Map<TopicPartition, Long>> requestDrainOffsets(List<String> inputs) {
-                return new Request<>("find the ends of " + inputs, host, getInputOffsets(inputs)::requestDrainOffsets);
+            public DrainLimit getDrainLimit() {
+                return drainLimit;
             }
 
             @Override
@@ -161,7 +163,16 @@ public final class SharedQueries {
 
     /** Sets the result of {@link LogQueries#isDraining}. */
     public void setDraining(boolean value) {
+        boolean wasDraining = isDraining;
         isDraining = value;
+        if (wasDraining && !value) {
+            drainLimit.resetLimit();
+        }
+    }
+
+    /** Returns whether the worker drains ordered stages, whose sources have not all stopped yet. */
+    public boolean isStoppingSources() {
+        return isDraining && drainLimit.isConverging();
     }
 
     private InputOffsets getInputOffsets(List<String> inputs) {

@@ -225,6 +225,10 @@ final class ControlLoop extends Loop {
         if (getNowMs() >= nextWatchMs) {
             nextWatchMs = Clock.computeNextTickMs(getNowMs(), ProgressWatch.UPDATE_INTERVAL_MS);
             dispatcher.getSlots().forEach(slot -> slot.watchProgress(getNowMs()));
+            if (context.queries().isStoppingSources()) {
+                // Each round of the DrainLimit needs the idle tasks too.
+                dispatcher.getSlots().forEach(TaskSlot::wakeHost);
+            }
             context.transfers()
                     .getThrottle()
                     .startPeriod(overload.detectOverload(dispatcher.getSlots().stream()

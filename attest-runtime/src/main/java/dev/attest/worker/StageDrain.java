@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the owner of all tasks empty the repartition topics before it stops, because the next version of the application can
- * lack their processors. No result depends on it: the coordinator removes no stage that has unread records.
+ * lack their processors. A timeout loses no record: the coordinator removes no stage that has unread records.
  */
 final class StageDrain {
     private static final long TIMEOUT_MS = 15_000;
@@ -88,6 +88,10 @@ final class StageDrain {
             context.queries()
                     .setDraining(!Collections.disjoint(
                             drainedTopics, context.program().getTopics().outputs()));
+            postponeSearch();
+        }
+        if (context.queries().isStoppingSources()) {
+            closeSearch();
             postponeSearch();
         }
         if (search == null && scheduling.hasReached(nextSearchMs)) {

@@ -1,0 +1,127 @@
+package dev.attest.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputMode;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Processors;
+import dev.attest.api.TimerSpec;
+import dev.attest.api.Topic;
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.faults.KnownBug;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+
+/** The order of records during the rollback of a stage, and of equal timestamps in a table with two inputs. */
+class StageOrderEdgeCaseTest {
+    private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> UNUSED = Topic.managed("unused", Serdes.String(), Serdes.String());
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
+    private final List<String> results = new ArrayList<>();
+    private final List<SimulatedDisk> disks = List.of(new SimulatedDisk(0), new SimulatedDisk(1));
+
+    @Test
+    void rollbackKeepsTheOrderOfTwoOpenTransactions() {
+        rollBackDuringTransactions(1_000);
+
+        assertThat(results).containsExactly("first", "second");
+    }
+
+    @Test
+    @KnownBug("order behind the outlier")
+    void rollbackKeepsTheOrderBehindAFilteredOutlier() {
+        rollBackDuringTransactions(90_000);
+
+        assertThat(results).hasSize(2).as("order behind the outlier").containsExactly("first", "second");
+    }
+
+    @Test
+    @KnownBug("row of the earlier input")
+    void sourceBetweenTwoInputsOfATableSeesOnlyTheEarlierOneOnATie() {
+        var table = KeyValueSpec.of("table", Serdes.String(), Serdes.String());
+        ApplicationProgram program = createProgram(createFilter()
+                .addStore(table)
+                .addInput(createTopic("earlier"), InputMode.MERGED, Processors.materialize(table))
+                .addInput(
+                        createTopic("events"),
+                        InputMode.MERGED,
+                        task -> record -> results.add(
+                                String.valueOf(task.getKeyValueStore(table).get("key"))))
+                .addInput(createTopic("later"), InputMode.MERGED, Processors.materialize(table)));
+        cluster.createTopics(program.getTopics(), 2, 1 << 20);
+        for (String topic : List.of("earlier", "events", "later")) {
+            cluster.append(createRecord(topic, 0, topic, 10_000));
+        }
+        startWorker(program, 0);
+
+        assertThat(results).hasSize(1).as("row of the earlier input").containsExactly("earlier");
+    }
+
+    private void rollBackDuringTransactions(long filteredTimestampMs) {
+        ApplicationProgram staged = createProgram(createFilter().addRepartition(UNUSED, task -> record -> {}));
+        cluster.createTopics(staged.getTopics(), 2, 1 << 20);
+        startWorker(createProgram(createFilter()), 0).kill();
+        DriverWorker lastWorker = startWorker(staged, 0);
+        startWorker(createProgram(createFilter()), 1);
+        var openAtStop = cluster.beginTransaction();
+        openAtStop.append(createRecord("input", 1, "second", 20_000));
+        var termination = lastWorker.requestStop();
+        scheduler.runFor(10);
+        // This record wakes a task, which starts the first round of the drain.
+        cluster.append(createRecord("input", 0, "filtered", 1));
+        scheduler.runFor(1_000);
+        var openedLater = cluster.beginTransaction();
+        openedLater.append(createRecord("input", 0, "filtered", filteredTimestampMs));
+        openedLater.append(createRecord("input", 0, "first", 5_000));
+        openAtStop.commit();
+        scheduler.runFor(3_000);
+        assertThat(termination).isNotDone();
+        openedLater.commit();
+        scheduler.runFor(60_000);
+        assertThat(termination).isCompleted();
+    }
+
+    private ApplicationBuilder createFilter() {
+        return Application.builder()
+                .addTimers(TimerSpec.of("timers", Serdes.String()), task -> (key, timeMs) -> {})
+                .addInput(createTopic("input"), InputMode.UNTIMED, task -> {
+                    var output = task.getOutput(STAGE);
+                    return record -> {
+                        if (!record.requireValue().equals("filtered")) {
+                            output.emit("key", record.getValue());
+                        }
+                    };
+                })
+                .addRepartition(STAGE, task -> record -> results.add(record.requireValue()));
+    }
+
+    private DriverWorker startWorker(ApplicationProgram program, int index) {
+        DriverWorker worker = new DriverWorker(program, scheduler, scheduler, cluster, disks.get(index));
+        scheduler.runFor(20_000);
+        return worker;
+    }
+
+    private static ApplicationProgram createProgram(ApplicationBuilder builder) {
+        return new ApplicationProgram(builder.build(), TestDriver.APPLICATION_ID);
+    }
+
+    private static Topic<String, String> createTopic(String name) {
+        return Topic.of(name, Serdes.String(), Serdes.String());
+    }
+
+    private static ProducerRecord<byte[], byte[]> createRecord(
+            String topic, int partition, String value, long timestampMs) {
+        return new ProducerRecord<>(topic, partition, timestampMs, "key".getBytes(UTF_8), value.getBytes(UTF_8));
+    }
+}
