@@ -60,6 +60,25 @@ class RetentionTest extends LocalCopyTestBase {
     }
 
     @Test
+    void copyIsKeptIfTheChangelogForksAfterTheLastForkCheck() {
+        CommitPoint own = copy.getLastCommit();
+
+        Throwable finding = catchThrowable(() -> {
+            try (Retention retention = new Retention(copy, true, context)) {
+                scheduler.runFor(Math.max(600_000, context.settings().truncationDelayMs()) - 60_000);
+                advanceRetention(retention);
+                cluster.getPartition(partition).loseTail(own.offset());
+                continueAfterCommit(1);
+                scheduler.runFor(60_000);
+                advanceRetention(retention);
+            }
+        });
+
+        assertThat(copy.open().getLastCommit()).isEqualTo(own);
+        assertThat(finding).isInstanceOf(LogDamageException.class).hasMessageContaining("instead");
+    }
+
+    @Test
     void forkIsReportedBeforeTheLogStartPassesTheCopy() {
         CommitPoint own = copy.getLastCommit();
         cluster.getPartition(partition).loseTail(own.offset());

@@ -26,7 +26,7 @@ public final class GapCheck {
 
     /**
      * Fails with a {@link LogException} unless each commit from {@code startOffsets} up to the transaction's {@code
-     * firstOffsets} is aborted in that range. An empty range needs no request.
+     * firstOffsets} is aborted in that range. An empty range needs no request. {@code source} skips deleted offsets.
      */
     public static CompletableFuture<Void> checkGaps(
             BatchSource source, Map<TopicPartition, Long> startOffsets, ToLongFunction<TopicPartition> firstOffsets) {

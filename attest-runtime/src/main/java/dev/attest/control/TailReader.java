@@ -72,7 +72,7 @@ public final class TailReader implements AutoCloseable {
         if (offsets == null || offsets.isCompletedExceptionally()) {
             offsets = log.getOffsets(partition);
             var unused = offsets.thenRun(scheduling::wake);
-        } else if (offsets.isDone()) {
+        } else if (offsets.isDone() && !offsets.isCompletedExceptionally()) {
             cursor = reader.openCursor(
                     partition, new InputPosition(offsets.join().end(), -1), scheduling::wake);
             offsets = null;

@@ -65,6 +65,7 @@ final class RenewableClaim {
         } else if (renewal.append().isCompletedExceptionally()) {
             discardRenewal();
         } else if (renewal.append().isDone()
+                && !renewal.append().isCompletedExceptionally()
                 && isNextClaim(offset, renewal.append().join())) {
             session.getRotation().markRenewed(this);
         }

@@ -108,6 +108,8 @@ public final class SessionClaim {
 
     /** Advances the fencing, and ends the session if a later owner has removed the claim. */
     public Status poll() {
+        // Read first, because another thread can fail the append at any time.
+        boolean isAppendDone = append.isDone();
         if (session.hasEnded() || append.isCompletedExceptionally()) {
             return Status.FAILED;
         }
@@ -116,7 +118,7 @@ public final class SessionClaim {
             hasPolled = true;
             startRemovals(context.control().getTask(claim.partition()), knownPosition);
         }
-        if (!append.isDone() || context.control().getPosition() <= getClaimOffset()) {
+        if (!isAppendDone || context.control().getPosition() <= getClaimOffset()) {
             return Status.PENDING;
         }
         int leaderEpoch = context.control().getLeaderEpoch();

@@ -4,6 +4,7 @@ import static dev.attest.faults.log.LogFixture.PARTITION_COUNT;
 import static dev.attest.faults.log.LogFixture.createRecord;
 import static dev.attest.faults.log.LogFixture.encode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.log.BatchHeader;
@@ -196,6 +197,19 @@ abstract class LogContract {
         assertThatThrownBy(() -> fixture.waitFor(commit)).hasStackTraceContaining("another session's commit record");
         fixture.waitFor(log.fence(sessionId));
         assertThat(fixture.readThroughBarrier(log, changelog)).containsOnlyOnce("c");
+    }
+
+    @Test
+    void gapCheckContinuesAtTheLogStart() {
+        TopicPartition changelog = fixture.getChangelog(0);
+        List<ProducerRecord<byte[], byte[]>> parts =
+                List.of(new ProducerRecord<>(changelog.topic(), changelog.partition(), null, new byte[] {'c'}));
+        fixture.readThroughBarrier(log, changelog);
+        fixture.waitFor(log.deleteRecords(changelog, 1));
+
+        var commit = openWriter(UUID.randomUUID()).commit(List.of(), parts, List.of(), Map.of(changelog, 0L));
+
+        assertThatCode(() -> fixture.waitFor(commit)).doesNotThrowAnyException();
     }
 
     @Test

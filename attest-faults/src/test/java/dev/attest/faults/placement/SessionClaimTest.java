@@ -1,13 +1,16 @@
 package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.attest.commit.Session;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
+import dev.attest.log.LogException;
 import dev.attest.protocol.Fencer;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.protocol.SessionClaim;
@@ -17,8 +20,11 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedLog;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -93,6 +99,32 @@ class SessionClaimTest {
         log.getConnection().setRoutesDown(route -> false);
         runUntil(claim::release);
         runUntil(() -> host.control.getTask(0).claims().isEmpty());
+    }
+
+    @RepeatedTest(1)
+    void appendThatFailsDuringAPollFailsOnlyTheClaim() {
+        CompletableFuture<Long> append = new CompletableFuture<>();
+        AtomicBoolean isPolling = new AtomicBoolean();
+        ClassLoader loader = getClass().getClassLoader();
+        Log pendingLog =
+                (Log) Proxy.newProxyInstance(loader, new Class<?>[] {Log.class}, (proxy, method, arguments) -> append);
+        ControlView control = (ControlView) Proxy.newProxyInstance(
+                loader, new Class<?>[] {ControlView.class}, (proxy, method, arguments) -> {
+                    if (isPolling.get()) {
+                        append.completeExceptionally(new LogException("the leader has moved", null));
+                    }
+                    return method.invoke(host.control, arguments);
+                });
+        SessionClaim failing = new SessionClaim(
+                host.control.getTask(0).placement(),
+                session,
+                new UUID(3, 2),
+                new OwnershipContext(WORKER, control, new ControlWriter(pendingLog, CONTROL), new Fencer(log)),
+                host);
+        isPolling.set(true);
+
+        assertThatCode(failing::poll).doesNotThrowAnyException();
+        assertThat(failing.poll()).isEqualTo(SessionClaim.Status.FAILED);
     }
 
     private static SimulatedCluster createCluster(Scheduler scheduler) {

@@ -229,7 +229,12 @@ public final class KafkaLog implements Log {
         return Futures.translateFailure(
                 "start session " + SessionIds.getSessionId(producerId),
                 () -> addChild(() -> new KafkaTransactionWriter(
-                                requests, settings.getSupervisor(), turnCount, () -> markerGuard, children::remove))
+                                requests,
+                                this::readBatches,
+                                settings.getSupervisor(),
+                                turnCount,
+                                () -> markerGuard,
+                                children::remove))
                         .initialize(
                                 () -> new TransactionalProducer(
                                         settings.createWriterSettings(topics.getTransactionalId(producerId)),

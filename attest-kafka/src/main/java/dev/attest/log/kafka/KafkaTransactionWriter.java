@@ -1,6 +1,7 @@
 package dev.attest.log.kafka;
 
 import dev.attest.log.BatchPage;
+import dev.attest.log.BatchSource;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.ThreadSupervisor;
 import dev.attest.log.TransactionId;
@@ -46,6 +47,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     private record Commit(TransactionalProducer.Offsets offsets, long endNanos, boolean isNearLastEpoch) {}
 
     private final RequestLoop requests;
+    private final BatchSource retainedBatches;
     private final ThreadSupervisor supervisor;
     private final int turnCount;
     private final ScheduledThreadPoolExecutor executor =
@@ -76,11 +78,13 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     /** {@code guardSource} returns null while no broker skips markers. The session uses {@code turnCount} writers in turn. */
     KafkaTransactionWriter(
             RequestLoop requests,
+            BatchSource retainedBatches,
             ThreadSupervisor supervisor,
             int turnCount,
             Supplier<@Nullable MarkerGuard> guardSource,
             Consumer<Client> onClose) {
         this.requests = requests;
+        this.retainedBatches = retainedBatches;
         this.supervisor = supervisor;
         this.turnCount = turnCount;
         this.guardSource = guardSource;
@@ -225,7 +229,14 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos);
         waitForPreviousTransaction();
         TransactionalProducer.Offsets offsets = Objects.requireNonNull(producer)
-                .commit(outputs, changelogRecords, tasks, gapStartOffsets, this::readBatches, requestedAtMs);
+                .commit(
+                        outputs,
+                        changelogRecords,
+                        tasks,
+                        gapStartOffsets,
+                        retainedBatches,
+                        this::readBatches,
+                        requestedAtMs);
         Set<TopicPartition> newPartitions =
                 new HashSet<>(offsets.partitionOffsets().keySet());
         newPartitions.removeAll(previousOffsets.keySet());

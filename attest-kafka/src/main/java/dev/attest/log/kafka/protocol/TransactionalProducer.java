@@ -233,6 +233,7 @@ public final class TransactionalProducer implements AutoCloseable {
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
             Map<TopicPartition, Long> gapStartOffsets,
+            BatchSource gapBatches,
             BatchSource batches,
             long requestedAtMs)
             throws InterruptedException {
@@ -259,7 +260,7 @@ public final class TransactionalProducer implements AutoCloseable {
         }
         Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
         var transaction = new TransactionId(current.producerId(), current.epoch());
-        checkGaps(gapStartOffsets, ranges, batches);
+        checkGaps(gapStartOffsets, ranges, gapBatches);
         publishReceipts(tasks, ranges, transaction);
         long sentMs = BrokerConnections.getNowMs();
         epoch = endTransaction(current, ranges, batches);
