@@ -4,6 +4,7 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.HandlerTimes;
+import dev.attest.program.PublishedLayout;
 import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
@@ -44,9 +45,11 @@ final class InputBarrier {
     private final Supplier<Map<TopicPartition, Long>> limits;
     private final HeldSources heldSources;
     private final @Nullable TableDepth tableDepth;
+    private final @Nullable PublishedLayout layout;
     private final List<InputQueue> queues;
     private final ExecutionContext context;
     private int roundIndex;
+    private boolean hasSeenOtherLayout;
     private String waitDescription = "event time waits for the records that are on their way to a repartition stage";
     private @Nullable Request<Map<TopicPartition, Long>> endOffsets;
     private @Nullable Request<Map<TopicPartition, PublishedOffset>> committedOffsets;
@@ -67,6 +70,7 @@ final class InputBarrier {
         this.limits = limits;
         this.heldSources = heldSources;
         this.tableDepth = tableDepth;
+        layout = tableDepth == null ? null : tableDepth.getLayout();
         this.queues = queues;
         this.context = context;
         nextWarningMs = context.clock().getMonotonicMs() + WARNING_INTERVAL_MS;
@@ -85,8 +89,9 @@ final class InputBarrier {
         return new InputBarrier(rounds, queues, Map::of, new HeldSources(List.of(), context.progress()), null, context);
     }
 
+    /** Returns false once a task has published another layout, in which its sources can wait for this task's stages. */
     boolean isInFirstRound() {
-        return roundIndex == 0;
+        return roundIndex == 0 && !hasSeenOtherLayout;
     }
 
     /** Returns the time of the first timer or window of a lower depth that any task had when a round passed. */
@@ -140,6 +145,7 @@ final class InputBarrier {
         Map<TopicPartition, PublishedOffset> committed = committedOffsets.getResult();
         committedOffsets = null;
         heldSources.recordPublishedPartitions(committed.keySet());
+        hasSeenOtherLayout |= committed.values().stream().anyMatch(published -> findOtherLayout(published) != null);
         Predicate<TopicPartition> isAtHigherDepth = tableDepth == null || round.depth() > 0
                 ? partition -> false
                 : tableDepth.readPublishedDepths(committed);
@@ -160,8 +166,8 @@ final class InputBarrier {
             nextHandlerTimeMs = endOffsets.getResult().keySet().stream()
                     .map(committed::get)
                     .filter(Objects::nonNull)
-                    .mapToLong(
-                            published -> HandlerTimes.parseMetadata(published).getNextTimeMs(round.depth()))
+                    .mapToLong(published ->
+                            HandlerTimes.parseMetadata(published).getNextTimeMs(translateDepth(round, published)))
                     .reduce(nextHandlerTimeMs, Math::min);
         }
         return true;
@@ -169,16 +175,38 @@ final class InputBarrier {
 
     private @Nullable String findUnmetCondition(
             Round round, TopicPartition partition, long endOffset, @Nullable PublishedOffset published) {
-        long processedOffset = published == null ? 0 : StageOffsets.getProcessedOffset(published, round.depth());
+        if (published != null && hasOtherStages(published) && !heldSources.isUnstarted(partition.topic())) {
+            return "task " + partition.partition() + " has started with the repartition stages of this version";
+        }
+        long processedOffset =
+                published == null ? 0 : StageOffsets.getProcessedOffset(published, translateDepth(round, published));
         if (processedOffset < limitOffset(partition, endOffset) && !heldSources.isUnstarted(partition.topic())) {
             return partition + " is processed up to offset " + endOffset;
         }
         if (published != null
                 && round.handlerTimeMs() != NO_HANDLERS
-                && HandlerTimes.parseMetadata(published).hasDueHandler(round.depth(), round.handlerTimeMs())) {
+                && HandlerTimes.parseMetadata(published)
+                        .hasDueHandler(translateDepth(round, published), round.handlerTimeMs())) {
             return "task " + partition.partition() + " has no timer or window up to time " + round.handlerTimeMs();
         }
         return null;
+    }
+
+    /** Returns the layout of {@code published} if it has one that differs from {@link #layout}. */
+    private @Nullable PublishedLayout findOtherLayout(PublishedOffset published) {
+        PublishedLayout other = PublishedLayout.parseMetadata(published);
+        return layout == null || layout.equals(other) ? null : other;
+    }
+
+    private boolean hasOtherStages(PublishedOffset published) {
+        PublishedLayout other = findOtherLayout(published);
+        return layout != null && other != null && other.stagesHash() != layout.stagesHash();
+    }
+
+    /** Returns the highest depth that the calls of {@code round} can have in the layout of {@code published}. */
+    private int translateDepth(Round round, PublishedOffset published) {
+        PublishedLayout other = findOtherLayout(published);
+        return round.depth() + (layout == null || other == null ? 0 : layout.computeMaxDepthIncrease(other));
     }
 
     private long limitOffset(TopicPartition partition, long endOffset) {

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.program.PublishedLayout;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,10 +26,15 @@ final class StageDepths {
      * @param waitingSources the topics of the sources of depth 1
      */
     record Layout(List<String> stages, List<String> waitingSources, int maxDepth) {
-        int computeId() {
-            return (new TreeSet<>(stages) + ";" + new TreeSet<>(waitingSources)).hashCode() | Integer.MIN_VALUE;
+        LayoutId computeId() {
+            return new LayoutId(
+                    (new TreeSet<>(stages) + ";" + new TreeSet<>(waitingSources)).hashCode() | Integer.MIN_VALUE,
+                    PublishedLayout.createFromTopics(stages, waitingSources));
         }
     }
+
+    /** Identifies a {@link Layout}: {@code hash} in stage records, and {@code published} in group offsets. */
+    record LayoutId(int hash, PublishedLayout published) {}
 
     private static final class Stage {
         /** The highest depth of its records, or 0 before the first. */
@@ -67,7 +73,7 @@ final class StageDepths {
         this.layout = layout;
         this.clocks = clocks;
         this.lookups = lookups;
-        layoutId = layout.computeId();
+        layoutId = layout.computeId().hash();
         layout.stages().forEach(topic -> stages.put(topic, new Stage()));
         String attribute = progress.attributes().get(ATTRIBUTE_NAME);
         if (attribute == null) {

@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.log.PublishedOffset;
+import dev.attest.program.PublishedLayout;
 import dev.attest.program.TableDepthFlag;
 import dev.attest.store.InputProgress;
 import java.util.HashSet;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The depth of the {@code declareTable} inputs beside an independent source, which {@link SharedStores} finds in each
  * execution. The records that they write to a stage need one depth in all tasks and executions, so depth 0 is then
- * <em>pinned</em>: it is committed, and the other tasks adopt it ({@code journal/table-that-feeds-a-stage.md}).
+ * <em>pinned</em>: it is committed, and the other tasks adopt it ({@code journal/table-that-feeds-a-stage.md}). The
+ * {@link PublishedLayout}, which determines the depths of the other sources, is committed with it.
  */
 final class TableDepth {
     /** The flag of an unpinned depth 0. That of a pinned one is the layout ID. */
@@ -24,20 +26,28 @@ final class TableDepth {
     private final SharedStores sharedStores = new SharedStores();
     private final List<InputRunner<?, ?>> tables;
     private final String pinnedFlag;
+    private final PublishedLayout layout;
     private @Nullable String stagedFlag;
+    private boolean isLayoutStaged;
     private boolean hasStageRecord;
     private boolean isPinned;
 
     /** {@code waitingSources} are the sources of depth 1. They can move to depth 0 only if all are tables. */
-    TableDepth(List<InputRunner<?, ?>> waitingSources, int layoutId, InputProgress progress) {
+    TableDepth(List<InputRunner<?, ?>> waitingSources, StageDepths.LayoutId layoutId, InputProgress progress) {
         tables = waitingSources.stream().allMatch(source -> source.getBinding().isTable()) ? waitingSources : List.of();
-        pinnedFlag = Integer.toString(layoutId);
+        pinnedFlag = Integer.toString(layoutId.hash());
+        layout = layoutId.published();
+        isLayoutStaged = layout.formatAttribute().equals(progress.attributes().get(PublishedLayout.ATTRIBUTE_NAME));
         stagedFlag = progress.attributes().get(TableDepthFlag.ATTRIBUTE_NAME);
         isPinned = !tables.isEmpty() && pinnedFlag.equals(stagedFlag);
     }
 
     List<InputRunner<?, ?>> listTables() {
         return tables;
+    }
+
+    PublishedLayout getLayout() {
+        return layout;
     }
 
     boolean isAtDepth0() {
@@ -85,14 +95,21 @@ final class TableDepth {
                         && tables.stream().anyMatch(table -> table.getTopic().equals(partition.topic()));
     }
 
-    /** Returns 1 if the task has a new flag to commit, and else 0. */
+    /**
+     * Returns 1 if the task has a new flag or layout to commit, and else 0. The buffered records and the handler times must
+     * already have the depths of {@link #layout}.
+     */
     long runStep() {
         String previousFlag = stagedFlag;
         stageFlag();
-        return Objects.equals(previousFlag, stagedFlag) ? 0 : 1;
+        boolean wasLayoutStaged = isLayoutStaged;
+        isLayoutStaged = true;
+        return wasLayoutStaged && Objects.equals(previousFlag, stagedFlag) ? 0 : 1;
     }
 
     void saveAttribute(Map<String, String> attributes) {
+        attributes.put(
+                PublishedLayout.ATTRIBUTE_NAME, (isLayoutStaged ? layout : PublishedLayout.CHANGING).formatAttribute());
         stageFlag();
         if (stagedFlag == null) {
             attributes.remove(TableDepthFlag.ATTRIBUTE_NAME);

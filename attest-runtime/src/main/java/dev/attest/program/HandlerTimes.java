@@ -43,7 +43,7 @@ public record HandlerTimes(long latestTimeMs, List<Long> nextTimesMs) {
 
     /** Returns the time of the first timer or window of the depths up to {@code depth}, or {@link Long#MAX_VALUE}. */
     public long getNextTimeMs(int depth) {
-        return depth < nextTimesMs.size() ? nextTimesMs.get(depth) : Long.MAX_VALUE;
+        return nextTimesMs.isEmpty() ? Long.MAX_VALUE : nextTimesMs.get(Math.min(depth, nextTimesMs.size() - 1));
     }
 
     /** Returns whether {@code timeMs} makes a timer or window of the depths up to {@code depth} due. */

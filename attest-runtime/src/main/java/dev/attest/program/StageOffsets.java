@@ -84,6 +84,7 @@ public final class StageOffsets {
         String value = progress.attributes().get(ATTRIBUTE_PREFIX + topic);
         return HandlerTimes.formatMetadataSuffix(progress)
                 + TableDepthFlag.formatMetadataSuffix(progress)
+                + PublishedLayout.formatMetadataSuffix(progress)
                 + (value == null ? "" : METADATA_SEPARATOR + value);
     }
 }
