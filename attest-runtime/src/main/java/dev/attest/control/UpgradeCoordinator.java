@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>For the feature level, an absent worker counts until an operator removes it. For the definition it counts until it
  * is <i>replaced</i>: it has been absent for a while, and the present workers are at least as many as the absent ones
  * that differ. Otherwise a deployment onto new disks would never start to process. An outage looks the same, so a
- * replacement decides nothing irreversible: it neither removes a store nor pins a window.
+ * replacement decides nothing irreversible: it neither removes a store nor pins a window. If the absent workers are more, they are replaced only after a longer timeout, and only if no present worker can run tasks.
  */
 public final class UpgradeCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(UpgradeCoordinator.class);
@@ -31,6 +31,9 @@ public final class UpgradeCoordinator {
     private static final long OBSERVATION_DURATION_MS = 2_000;
 
     private static final long REPLACEMENT_TIMEOUT_MS = 20_000;
+
+    /** Replaces {@link #REPLACEMENT_TIMEOUT_MS} if the absent members that differ outnumber the present ones. */
+    private static final long MAJORITY_REPLACEMENT_TIMEOUT_MS = 300_000;
 
     /** Bounds the member records of an application whose workers start on new disks. */
     private static final long MEMBER_RETENTION_MS = 3_600_000;
@@ -167,8 +170,7 @@ public final class UpgradeCoordinator {
         List<Member> differing = members.stream()
                 .filter(member -> !own.equals(member.definition()))
                 .toList();
-        if (differing.size() > members.size() - absentSinceMs.size()
-                || !differing.stream().allMatch(member -> isAbsentFor(member, REPLACEMENT_TIMEOUT_MS))) {
+        if (!areReplaced(differing, members.size() - absentSinceMs.size(), agreement)) {
             return;
         }
         if (agreement == null) {
@@ -187,6 +189,34 @@ public final class UpgradeCoordinator {
             LOGGER.warn("All workers have a new definition, which {}", next.describeChange(agreed));
             reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), next));
         }
+    }
+
+    /** Each former state directory has a member record, so {@code differing} can exceed {@code presentCount} without a fault. */
+    private boolean areReplaced(List<Member> differing, int presentCount, @Nullable Agreement agreement) {
+        if (!differing.stream().allMatch(member -> isAbsentFor(member, REPLACEMENT_TIMEOUT_MS))) {
+            return false;
+        }
+        if (differing.size() <= presentCount) {
+            return true;
+        }
+        if (agreement == null
+                || own.canRunUnder(agreement.getDefinition())
+                || control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())) {
+            return false;
+        }
+        // A single worker can be a canary.
+        long timeoutMs = presentCount > 1 ? MAJORITY_REPLACEMENT_TIMEOUT_MS : MEMBER_RETENTION_MS;
+        boolean hasTimedOut = differing.stream().allMatch(member -> isAbsentFor(member, timeoutMs));
+        if (!hasTimedOut && scheduling.getNowMs() >= nextErrorLogMs) {
+            nextErrorLogMs = scheduling.getNowMs() + REPLACEMENT_TIMEOUT_MS;
+            LOGGER.error(
+                    "No task runs: the definition of the running workers {}, and waits until {} other workers have been"
+                            + " absent for {} s. If they will not return, run 'attest upgrade remove --absent'",
+                    own.describeChange(agreement.getDefinition()),
+                    differing.size(),
+                    timeoutMs / 1000);
+        }
+        return hasTimedOut;
     }
 
     private boolean permitsStoreRemoval(Definition agreed, List<Member> absentMembers) {

@@ -63,6 +63,14 @@ public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
         return new UpgradeStatus(control.getFeatureLevel().getNumber(), List.copyOf(pendingChanges));
     }
 
+    /** Returns whether the registered definition of {@code worker} cannot run tasks under the agreed one. */
+    public static boolean isAwaitingAgreement(ControlView control, WorkerId worker) {
+        Agreement agreement = control.getAgreement();
+        Member member = control.getRoster().findMember(worker);
+        Definition definition = member == null ? null : member.definition();
+        return agreement != null && definition != null && !definition.canRunUnder(agreement.getDefinition());
+    }
+
     /** Returns why the feature level may not rise to the latest one. */
     private static List<String> listLevelBlockers(ControlView control) {
         List<String> blockers = new ArrayList<>();

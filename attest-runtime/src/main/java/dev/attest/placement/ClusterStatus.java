@@ -20,7 +20,11 @@ public record ClusterStatus(
         List<Task> tasks,
         UpgradeStatus upgrade,
         List<String> inputs) {
-    /** A live worker. See {@link WorkerReport} for {@code stalledMs} and {@code isLeaving}. */
+    /**
+     * A live worker. See {@link WorkerReport} for {@code stalledMs} and {@code isLeaving}.
+     *
+     * @param isAwaitingAgreement whether it refuses tasks until its definition is agreed
+     */
     public record Worker(
             WorkerId id,
             String name,
@@ -29,6 +33,7 @@ public record ClusterStatus(
             long uptimeMs,
             long stalledMs,
             boolean isLeaving,
+            boolean isAwaitingAgreement,
             Peer peer) {}
 
     /**

@@ -41,7 +41,8 @@ final class ClusterStatusBuilder {
         for (Heartbeat heartbeat : heartbeats) {
             ControlRecord.Endpoint record = endpoints.findRecord(heartbeat.worker());
             String address = record == null ? null : record.address().formatAddress();
-            builder.addWorker(heartbeat, new ClusterStatus.Peer(address, blocked.contains(heartbeat.worker())));
+            builder.addWorker(
+                    heartbeat, new ClusterStatus.Peer(address, blocked.contains(heartbeat.worker())), control);
         }
         return new ClusterStatus(
                 builder.workers.containsKey(coordinator) ? coordinator : null,
@@ -64,9 +65,13 @@ final class ClusterStatusBuilder {
                         .toList();
     }
 
-    private void addWorker(Heartbeat heartbeat, ClusterStatus.Peer peer) {
+    private void addWorker(Heartbeat heartbeat, ClusterStatus.Peer peer, ControlView control) {
         Heartbeat.Details details = heartbeat.details();
         if (details != null) {
+            // A heartbeat has the same state for both reasons to refuse tasks.
+            boolean refusesTasks = heartbeat.state() == Heartbeat.State.LEAVING;
+            boolean isAwaitingAgreement =
+                    refusesTasks && UpgradeStatus.isAwaitingAgreement(control, heartbeat.worker());
             workers.put(
                     heartbeat.worker(),
                     new ClusterStatus.Worker(
@@ -76,7 +81,8 @@ final class ClusterStatusBuilder {
                             details.threadCount(),
                             heartbeat.uptimeMs(),
                             heartbeat.stalledMs(),
-                            heartbeat.state() == Heartbeat.State.LEAVING,
+                            refusesTasks && !isAwaitingAgreement,
+                            isAwaitingAgreement,
                             peer));
             details.copies().forEach(copy -> reports.put(new CopyKey(heartbeat.worker(), copy.partition()), copy));
         }

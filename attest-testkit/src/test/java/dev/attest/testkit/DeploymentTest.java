@@ -236,6 +236,55 @@ class DeploymentTest {
     }
 
     @Test
+    void absentMajorityDelaysAPartitionerChangeForFiveMinutes() {
+        deployment.deploy(definePartitioner(Partitioner.MURMUR2), 0, 1, 2, 3);
+        processValue("a");
+        IntStream.range(0, 4).forEach(deployment::killWorker);
+        deployment.deploy(definePartitioner(Partitioner.ANY), 4, 5);
+        processValue("b");
+        var worker = deployment.getWorker(4).getStatus().id();
+
+        deployment.scheduler.runFor(240_000);
+        assertResults("murmur2");
+        assertThat(UpgradeStatus.isAwaitingAgreement(deployment.readControl(), worker))
+                .isTrue();
+
+        deployment.scheduler.runFor(60_000);
+        assertResults("murmur2", "any");
+        assertThat(UpgradeStatus.isAwaitingAgreement(deployment.readControl(), worker))
+                .isFalse();
+    }
+
+    @Test
+    void singleWorkerReplacesAnAbsentMajorityAfterAnHour() {
+        deployment.deploy(FORWARDING, 0, 1);
+        IntStream.range(0, 2).forEach(deployment::killWorker);
+        deployment.deploy(WITH_STORE, 2);
+        processValue("a");
+
+        deployment.scheduler.runFor(3_540_000);
+        assertResults();
+
+        deployment.scheduler.runFor(60_000);
+        assertResults("a after null");
+    }
+
+    @Test
+    void timeoutOfAnAbsentMajorityRemovesNoStore() {
+        deployment.deploy(FORWARDING, 0);
+        deployment.deploy(WITH_STORE, 0, 1, 2);
+        processValue("a");
+        IntStream.range(0, 3).forEach(deployment::killWorker);
+        deployment.deploy(FORWARDING, 3, 4);
+
+        deployment.scheduler.runFor(330_000);
+        deployment.deploy(WITH_STORE, 0);
+        processValue("b");
+
+        assertResults("a after null", "b after a");
+    }
+
+    @Test
     void deploymentAndRollbackOntoNewDisksTakeEffect() {
         deployment.deploy(FORWARDING, 0);
         processValue("a");

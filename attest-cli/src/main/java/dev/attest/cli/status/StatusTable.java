@@ -31,7 +31,8 @@ final class StatusTable {
                             uptime.toMinutesPart(),
                             uptime.toSecondsPart()),
                     (row.isCoordinator() ? "coordinator" : "member")
-                            + (row.worker().isLeaving() ? ", leaving" : ""),
+                            + (row.worker().isLeaving() ? ", leaving" : "")
+                            + (row.worker().isAwaitingAgreement() ? ", upgrade pending" : ""),
                     formatPeer(row.worker().peer()));
         }
         boolean hasUnknownLag = status.tasks().stream().anyMatch(task -> task.inputLag() < 0);

@@ -26,12 +26,14 @@ public record StatusView(String applicationId, UpgradeStatus upgrade, List<Worke
         Map<WorkerId, Integer> standbyCounts = new HashMap<>();
         Map<WorkerId, Set<Integer>> leaders = new HashMap<>();
         List<TaskRow> tasks = new ArrayList<>();
+        boolean isDefinitionPending = !status.workers().isEmpty()
+                && status.workers().stream().allMatch(ClusterStatus.Worker::isAwaitingAgreement);
         for (ClusterStatus.Task task : status.tasks()) {
             TaskRow row = TaskRow.createRow(
                     task,
                     () -> changelogStarts.apply(task.partition()),
                     measuredLags.getOrDefault(task.partition(), -1L));
-            tasks.add(row);
+            tasks.add(isDefinitionPending ? row.withPendingDefinition() : row);
             if (task.owner() != null && row.isRunning()) {
                 runningCounts.merge(task.owner().workerId(), 1, Integer::sum);
                 leaders.computeIfAbsent(task.owner().workerId(), id -> new HashSet<>())

@@ -84,17 +84,30 @@ public record TaskRow(
     }
 
     TaskRow withExceededQuota() {
-        Stall throttled = new Stall(
+        return withStall(new Stall(
                 Stall.Cause.THROTTLED,
                 "this Kafka user exceeds a producer quota, which holds back heartbeats; the task's worker can also be down",
-                -1);
+                -1));
+    }
+
+    /** Requires that every live worker awaits the agreement on its definition, which then explains a missing owner. */
+    TaskRow withPendingDefinition() {
+        return stall == null || stall.cause() != Stall.Cause.NO_LIVE_OWNER
+                ? this
+                : withStall(new Stall(
+                        Stall.Cause.UPGRADE_PENDING,
+                        "no running worker has the agreed definition; 'attest upgrade' shows what the change waits for",
+                        -1));
+    }
+
+    private TaskRow withStall(Stall newStall) {
         return new TaskRow(
                 partition,
                 phase,
                 worker,
                 verdict,
                 inputLag,
-                throttled,
+                newStall,
                 restoredPercent,
                 diskBytes,
                 isPartitioningUnchecked,

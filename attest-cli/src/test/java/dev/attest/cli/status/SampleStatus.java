@@ -31,6 +31,7 @@ final class SampleStatus {
                         3_725_000,
                         0,
                         false,
+                        false,
                         new ClusterStatus.Peer("127.0.0.1:" + (7000 + index), false)))
                 .toList();
         List<ClusterStatus.Task> tasks = IntStream.range(0, TASK_COUNT)

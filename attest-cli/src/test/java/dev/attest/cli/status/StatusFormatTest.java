@@ -3,9 +3,11 @@ package dev.attest.cli.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.UpgradeStatus;
+import dev.attest.control.WorkerId;
 import dev.attest.placement.ClusterStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class StatusFormatTest {
@@ -54,6 +56,22 @@ class StatusFormatTest {
                         "attest_task_input_lag{task=\"13\"} 700.0",
                         "attest_tasks_stalled{cause=\"HALTED\"} 1.0",
                         "attest_tasks_without_standby 2.0");
+    }
+
+    @Test
+    void showsAPendingDefinitionAsTheCauseOfAMissingOwner() {
+        WorkerId id = new WorkerId(new UUID(1, 0), new UUID(1, 1));
+        ClusterStatus cluster = new ClusterStatus(
+                id,
+                List.of(new ClusterStatus.Worker(
+                        id, "w", "", 1, 0, 0, false, true, new ClusterStatus.Peer(null, false))),
+                List.of(new ClusterStatus.Task(0, 0, null, List.of(), null)),
+                new UpgradeStatus(3, List.of()),
+                List.of());
+        StatusView view = StatusView.createView("payments", cluster, partition -> 0L, Map.of());
+
+        assertThat(StatusTable.formatStatus(view)).contains("coordinator, upgrade pending", "UPGRADE_PENDING");
+        assertThat(StatusMetrics.formatStatus(view)).contains("attest_tasks_stalled{cause=\"UPGRADE_PENDING\"} 1.0");
     }
 
     @Test
