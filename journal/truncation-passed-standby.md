@@ -19,3 +19,5 @@
 **Not fixed.** Some runs with memtables of 200 bytes and a slow disk still exceed the timeout, among them 400004923 on 6091e0f1 with these fixes. Its standby is no longer wiped. It loses 140 s to two corrupt transfers, and then replays 2.6 commits per second while the owner adds 2.3. Both 400004923 and 500003795 fail on 1a01c629 too; in the latter, a standby replays 1.0 commits per second against 1.3, and nothing is wiped after 150 s. The timeouts are unchanged. `SlowDiskStandbyTest` is the `@KnownBug` test. Both disks are equally slow and every transfer is corrupt, so the standby replays about 9 offsets per second while the owner adds 8. It catches up at once with intact transfers, and by replay after the load stops.
 
 **Withdrawn.** A wipe resets the backoff of transfers, which helped to keep the loop alive. Keeping the backoff changed the result of no directed test.
+
+**Seed 2185 on b0689160** also fails `PlacementSettles` with a standby that has not caught up. Placement does not oscillate: two tasks change their owner in the last 300 s. Three workers hold 24 copies each, with a memory budget of 32 KiB and up to 300 ms per background job, so owners wait for their disks throughout. One worker receives 15 checkpoints, of which 8 are corrupt, because the simulation's bit flips continue after the faults have ended. A transfer pauses the replay, and its wait for local jobs has no timeout. Task 2 applies nothing for 204 s, and its transfer gains 7 commits. It then replays 0.9 commits per second while the owner adds 0.55. No fix has been tried. The candidates are a limit on concurrent transfers that keeps the other copies replaying, and the cancellation of a transfer that has outlasted the estimated replay.
