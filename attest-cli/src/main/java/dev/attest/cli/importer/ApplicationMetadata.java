@@ -63,6 +63,12 @@ record ApplicationMetadata(ControlView control) {
         return !listPinnedIds(topic).isEmpty();
     }
 
+    Stream<UUID> streamPinnedIds() {
+        return control.getIdentities().stream()
+                .flatMap(identity -> identity.topics().values().stream())
+                .map(ControlRecord.PinnedTopic::id);
+    }
+
     private List<UUID> listPinnedIds(String topic) {
         return control.getIdentities().stream()
                 .flatMap(identity -> Stream.ofNullable(identity.topics().get(topic)))

@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutionException;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +99,7 @@ final class Cutover {
         logStarts = input.fetchOffsets(OffsetSpec.earliest());
     }
 
-    /** Returns once every task has committed that it writes the results from its final offset on. */
+    /** Returns once every task has taken over, and has committed each payment that the old system can have processed. */
     void runCutover(@Nullable GroupFence fence, ReplayCheck replay)
             throws IOException, InterruptedException, ExecutionException {
         String groupId = options.groupId();
@@ -124,11 +125,35 @@ final class Cutover {
             requireNoSkippedResults(offsets);
             predecessors.recordSuccessor();
         }
-        sendHandover(offsets, /* isFinal= */ true);
-        session.waitForAllTasks();
+        finishHandover(offsets, replay);
         if (groupId == null && needsAllResults()) {
             compareOtherOutput(replay);
         }
+    }
+
+    /**
+     * Takes over at {@code offsets}, and waits for the rest of the replay. An import or a longer window that overtook it
+     * would turn accepted payments into duplicates.
+     */
+    private void finishHandover(long[] offsets, ReplayCheck replay) throws InterruptedException {
+        long[] replayEnds = fetchReplayEnds(offsets);
+        boolean hasLag = replay.measureLag(fetchReplayedOffsets(), replayEnds) > 0;
+        sendHandover(offsets, /* isFinal= */ true);
+        session.waitForAllTasks();
+        if (hasLag) {
+            waitForOffsets(replayEnds, replay);
+        }
+    }
+
+    /** Returns an upper bound of the old system's offsets. Its results can have expired, and a mirror of them can lag. */
+    private long[] fetchReplayEnds(long[] finalOffsets) {
+        boolean isNewInput = Arrays.stream(finalOffsets).allMatch(offset -> offset == 0);
+        boolean areOffsetsExact = restore.hasBackup()
+                ? isNewInput
+                        && !restore.mayReflectTopic(
+                                input.description().topicId().toString())
+                : options.groupId() != null || isNewInput;
+        return areOffsetsExact ? finalOffsets : input.fetchOffsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     }
 
     /**
@@ -230,7 +255,7 @@ final class Cutover {
         if (isOtherInput) {
             exported.registerCopy(startOffsets);
             if (progress.stream().map(this::getState).noneMatch(HandoverState::isFinal)) {
-                exported.checkCutover(startOffsets, options);
+                exported.checkCutover(config, startOffsets, options);
                 exported.requireVerifiableCopy(positions, startOffsets, options);
             }
             // A replay advances the stream time.
@@ -399,11 +424,7 @@ final class Cutover {
             throws IOException, InterruptedException, ExecutionException {
         String oldOutput = findOldOutput(predecessors).orElse(null);
         if (oldOutput == null) {
-            // A backup of 0.2.0 names no application.
-            if (!isOtherInput && needsAllResults()) {
-                requireNoPayments(startOffsets, input.fetchOffsets(OffsetSpec.latest()), "No known output has the");
-            }
-            return startOffsets;
+            return replayWithoutKnownOutput(replay);
         }
         ResultScan scan = new ResultScan(reader, input, listPendingPositions(), startOffsets);
         boolean isSameOutput = oldOutput.equals(readOutputTopic());
@@ -430,6 +451,25 @@ final class Cutover {
             return startOffsets;
         }
         compareReplay(scan, comparable, offsets, replay);
+        return offsets;
+    }
+
+    /** A backup of 0.2.0 names no application, whose results can be in this one's output even after its reset. */
+    private long[] replayWithoutKnownOutput(ReplayCheck replay)
+            throws IOException, InterruptedException, ExecutionException {
+        if (!isOtherInput && needsAllResults()) {
+            requireNoPayments(startOffsets, input.fetchOffsets(OffsetSpec.latest()), "No known output has the");
+        }
+        if (!restore.mayReflectTopic(input.description().topicId().toString())) {
+            return startOffsets;
+        }
+        ResultScan scan = new ResultScan(reader, input, listPendingPositions(), startOffsets);
+        scan.scanTopic(readOutputTopic());
+        List<SnapshotPosition> comparable = listComparablePositions(scan, listPendingPositions());
+        long[] offsets = selectEndOffsets(scan, comparable);
+        if (!comparable.isEmpty()) {
+            compareReplay(scan, comparable, offsets, replay);
+        }
         return offsets;
     }
 
@@ -570,6 +610,7 @@ final class Cutover {
                 ClusterAdmin.getResult(input.admin().listTopics().names());
         Set<String> ids = new TreeSet<>(listPredecessorIds(predecessors));
         restore.findApplicationId().ifPresent(ids::add);
+        ids.addAll(new ExportedInput(restore, tasks, input, reader).listPossibleSources());
         for (String id : ids) {
             long expectedSeconds = ExportedInput.findMetadata(tasks, id, topicNames)
                     .map(ApplicationMetadata::getWindowSeconds)
@@ -658,6 +699,11 @@ final class Cutover {
 
     private void requireRepeatedImports(Predecessors predecessors) {
         if (!options.acceptsMissingImports()) {
+            if (restore.hasBackup()
+                    && restore.findApplicationId().isEmpty()
+                    && listPredecessorIds(predecessors).isEmpty()) {
+                new ExportedInput(restore, tasks, input, reader).requireRemoteSource();
+            }
             new RepeatedImportCheck(input.admin(), reader, tasks.applicationId(), positions.size())
                     .requireImports(
                             predecessors,

@@ -1,24 +1,30 @@
 package dev.attest.cli.importer;
 
 import dev.attest.cli.importer.RestoreState.SourceTask;
+import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
+import dev.attest.payments.Payments;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 /**
  * Relates the input of a backup to an input with another topic ID. That is either a new topic, which continues at the end
@@ -122,7 +128,7 @@ final class ExportedInput {
     }
 
     /** Refuses a start at {@code startOffsets} that would repeat or omit a payment, or omit an import. */
-    void checkCutover(long[] startOffsets, Cutover.Options options) {
+    void checkCutover(AttestConfig config, long[] startOffsets, Cutover.Options options) {
         if (!options.acceptsDifferentResults()) {
             describeWrongStart(startOffsets).ifPresent(cause -> {
                 throw new ConfigurationException(cause
@@ -139,6 +145,9 @@ final class ExportedInput {
                                 + " export again, and import that backup into a new application. To omit those payments, or if you have"
                                 + " copied them to the new input, pass " + Cutover.SKIP_RESULTS);
             });
+            if (findExportedTopic().isEmpty() && !isDeclaredCopy(startOffsets)) {
+                listPossibleSources().forEach(id -> requireNoLaterCommit(config, id));
+            }
         }
         if (!options.acceptsMissingImports()) {
             findExistingApplication().ifPresent(this::requireImports);
@@ -152,6 +161,100 @@ final class ExportedInput {
                                 + RepeatedImportCheck.OPTION);
             }
         }
+    }
+
+    /** Once the exported input is deleted, only the changelog of application {@code id} shows payments after the backup. */
+    private void requireNoLaterCommit(AttestConfig config, String id) {
+        Set<String> topicIds = listTopicIds();
+        // A backup without any position can be of this input.
+        boolean isSameInput = topicIds.isEmpty()
+                && findMetadata(id)
+                        .filter(other -> other.sharesTopic(
+                                tasks.readMetadata(), input.description().name()))
+                        .isPresent();
+        if (isSameInput || !fetchTopicNames().contains(Topics.createInternal(id).getChangelog())) {
+            return;
+        }
+        List<InputProgress> commits = Predecessors.readProgress(config, id);
+        for (SourceTask task : sourceTasks) {
+            if (task.partition() < 0 || task.partition() >= commits.size()) {
+                continue;
+            }
+            InputProgress progress = commits.get(task.partition());
+            progress.positions().forEach((topic, position) -> {
+                UUID topicId = progress.topicIds().get(topic);
+                boolean isMoved = topicId != null && !topicIds.isEmpty() && !topicIds.contains(formatTopicId(topicId));
+                if (!topic.equals(Payments.IMPORTS.resolveName(id))
+                        && (isMoved || position.offset() > task.nextOffset())) {
+                    throw new ConfigurationException("This cluster lacks the exported input, whose partition "
+                            + task.partition() + " the backup reflects only up to offset " + task.nextOffset()
+                            + ". Application " + id + " has continued "
+                            + (isMoved ? "in another topic" : "to offset " + position.offset())
+                            + ", so the totals can lack payments. Export it again, and import that backup into a new"
+                            + " application. To omit those payments, or if the new input has them, pass "
+                            + Cutover.SKIP_RESULTS);
+                }
+            });
+        }
+    }
+
+    /** Refuses a backup that names no application, like one of 0.2.0, if its input is or was on this cluster. */
+    void requireRemoteSource() {
+        Set<String> topicIds = listTopicIds();
+        List<String> sourceIds = listPossibleSources();
+        if (!sourceIds.isEmpty()
+                || topicIds.contains(input.description().topicId().toString())
+                || findExportedTopic().isPresent()) {
+            throw new ConfigurationException(
+                    "The imports of the exported application are not all known: the backup does not name it."
+                            + (sourceIds.isEmpty()
+                                    ? ""
+                                    : " Its input is that of " + String.join(" and ", sourceIds) + ".")
+                            + " Restore a backup of this release, or repeat the imports since this one, if any, and pass "
+                            + RepeatedImportCheck.OPTION);
+        }
+    }
+
+    /** Returns the exported application if it exists, or if the backup names none, each other one with the backup's input. */
+    List<String> listPossibleSources() {
+        Set<String> topicIds = listTopicIds();
+        if (restore.findApplicationId().isPresent() || topicIds.isEmpty()) {
+            return findExistingApplication().stream().toList();
+        }
+        Set<String> topicNames = new HashSet<>(fetchTopicNames());
+        List<String> sourceIds = new ArrayList<>();
+        for (String id : Predecessors.streamApplicationIds(topicNames).toList()) {
+            try {
+                // Unlike findMetadata, fetchRanges reports a missing ACL at once.
+                if (!id.equals(tasks.applicationId())
+                        && Predecessors.isApplication(id, topicNames)
+                        && !reader.fetchRanges(
+                                        Topics.createInternal(id).getControl().topic())
+                                .isEmpty()
+                        && findMetadata(tasks, id, topicNames).stream()
+                                .flatMap(ApplicationMetadata::streamPinnedIds)
+                                .map(ExportedInput::formatTopicId)
+                                .anyMatch(topicIds::contains)) {
+                    sourceIds.add(id);
+                }
+            } catch (AuthorizationException e) {
+                // It belongs to another Kafka user.
+            } catch (RuntimeException e) {
+                Predecessors.rethrowUnlessDeleted(e, id, input.admin(), topicNames);
+            }
+        }
+        return sourceIds;
+    }
+
+    private Set<String> listTopicIds() {
+        return sourceTasks.stream()
+                .map(SourceTask::topicId)
+                .filter(id -> !id.isEmpty())
+                .collect(Collectors.toSet());
+    }
+
+    private static String formatTopicId(UUID topicId) {
+        return new Uuid(topicId.getMostSignificantBits(), topicId.getLeastSignificantBits()).toString();
     }
 
     /** Refuses a record that {@link #describeEarlierRecord} finds. */
@@ -385,10 +488,7 @@ final class ExportedInput {
 
     /** Returns the name of the exported input, if it is another topic of this cluster. */
     private Optional<String> findExportedTopic() {
-        Set<String> topicIds = sourceTasks.stream()
-                .map(SourceTask::topicId)
-                .filter(id -> !id.isEmpty())
-                .collect(Collectors.toSet());
+        Set<String> topicIds = listTopicIds();
         // Tasks that have read no payment export no topic ID.
         List<String> names = topicIds.isEmpty()
                 ? findExistingApplication().flatMap(this::findMetadata).stream()

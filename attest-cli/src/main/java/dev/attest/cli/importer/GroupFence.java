@@ -137,6 +137,23 @@ final class GroupFence {
     }
 
     void releaseFence() {
+        releaseFence(admin, groupId);
+    }
+
+    static boolean hasFence(Admin admin, String groupId) {
+        try {
+            return ClusterAdmin.getResult(
+                            admin.describeConsumerGroups(List.of(groupId)).all())
+                    .values()
+                    .stream()
+                    .flatMap(group -> group.members().stream())
+                    .anyMatch(member -> member.groupInstanceId().equals(Optional.of(FenceAssignor.NAME)));
+        } catch (GroupIdNotFoundException e) {
+            return false;
+        }
+    }
+
+    static void releaseFence(Admin admin, String groupId) {
         ClusterAdmin.getResult(admin.removeMembersFromConsumerGroup(
                         groupId,
                         new RemoveMembersFromConsumerGroupOptions(List.of(new MemberToRemove(FenceAssignor.NAME))))

@@ -370,20 +370,22 @@ final class Predecessors {
                 .toList();
     }
 
-    /** Returns each task's last progress, or an empty list if the changelog is lost or damaged. */
     private List<InputProgress> readProgress(String id) {
         if (!topicNames.contains(Topics.createInternal(id).getChangelog())) {
             return List.of();
         }
-        return progressById.computeIfAbsent(id, unused -> {
-            try (var changelog = new ChangelogSource(KafkaLog.connect(config, id), id, BlockingScheduling::new)) {
-                return IntStream.range(0, changelog.getPartitionCount())
-                        .mapToObj(partition -> TaskReports.readLastProgress(changelog, partition))
-                        .toList();
-            } catch (LogDamageException | StoreException e) {
-                return List.of();
-            }
-        });
+        return progressById.computeIfAbsent(id, unused -> readProgress(config, id));
+    }
+
+    /** Returns each task's last progress, or an empty list if the changelog, which must exist, is damaged. */
+    static List<InputProgress> readProgress(AttestConfig config, String id) {
+        try (var changelog = new ChangelogSource(KafkaLog.connect(config, id), id, BlockingScheduling::new)) {
+            return IntStream.range(0, changelog.getPartitionCount())
+                    .mapToObj(partition -> TaskReports.readLastProgress(changelog, partition))
+                    .toList();
+        } catch (LogDamageException | StoreException e) {
+            return List.of();
+        }
     }
 
     private Optional<ApplicationMetadata> findMetadata(String id) {

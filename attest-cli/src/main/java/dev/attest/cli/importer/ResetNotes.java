@@ -96,7 +96,7 @@ public final class ResetNotes {
         }
     }
 
-    private static List<ControlRecord.Halt> listHalts(String id, ApplicationMetadata metadata, HaltNote note) {
+    static List<ControlRecord.Halt> listHalts(String id, ApplicationMetadata metadata, HaltNote note) {
         return IntStream.range(0, metadata.getTaskCount(id))
                 .boxed()
                 .flatMap(task ->

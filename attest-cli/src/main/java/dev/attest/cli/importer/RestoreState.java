@@ -126,6 +126,12 @@ final class RestoreState {
         return !listTasks().isEmpty();
     }
 
+    /** Returns whether a backup is imported that states no other input than {@code topicId}. */
+    boolean mayReflectTopic(String topicId) {
+        return hasBackup()
+                && listTasks().stream().map(SourceTask::topicId).allMatch(id -> id.isEmpty() || id.equals(topicId));
+    }
+
     void addFile(String checksum) {
         addProperty(FILE_PREFIX + checksum, TRUE);
     }

@@ -11,6 +11,7 @@ import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.HaltNote;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
@@ -45,6 +46,27 @@ public final class Successors {
                     applicationId,
                     admin,
                     ClusterAdmin.getResult(admin.listTopics().names()));
+        }
+    }
+
+    /**
+     * Removes the {@link GroupFence} of a successor that has been reset, under which no task can publish its offsets. Call
+     * it before the halts of {@code applicationId} are cleared.
+     */
+    public static void releaseOrphanedFence(ConnectionOptions connection, String applicationId) {
+        try (Log log = KafkaLog.connect(connection.createConfig(), applicationId)) {
+            var metadata =
+                    new ApplicationMetadata(new ControlSnapshot(log, Topics.createInternal(applicationId)).getView());
+            if (ResetNotes.listHalts(applicationId, metadata, HaltNote.REPLACED).isEmpty()) {
+                return;
+            }
+        }
+        try (Admin admin = connection.connectAdmin()) {
+            if (GroupFence.hasFence(admin, applicationId)
+                    && describeReplacement(connection, applicationId).isEmpty()) {
+                GroupFence.releaseFence(admin, applicationId);
+                System.out.println("Consumer group " + applicationId + " is not fenced any more.");
+            }
         }
     }
 

@@ -126,7 +126,12 @@ public final class RecoverCommand implements Callable<Integer> {
                 }
                 case "resume" -> {
                     requireNoSuccessor(log);
-                    Resume.clearHalts(log, log.selectHalted(partitions), policy);
+                    List<Integer> halted = log.selectHalted(partitions);
+                    if (!isDryRun) {
+                        Successors.releaseOrphanedFence(
+                                connection, log.getTopics().applicationId());
+                    }
+                    Resume.clearHalts(log, halted, policy);
                 }
                 case "set-aside" ->
                     SetAside.moveCopies(log, partitions, getApplicationDirectory(log), mayRepeatResults);

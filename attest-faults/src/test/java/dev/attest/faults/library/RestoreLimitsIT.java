@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -249,6 +252,135 @@ class RestoreLimitsIT {
                     .as("total with the reset successor's import")
                     .contains("\"total_minor\":5110,");
         }
+    }
+
+    @Test
+    void backupOfExportVersion1NeedsItsImportsAndRepeatsNoResult(@TempDir Path backupDirectory) throws IOException {
+        try (var source = createApplication("unnamed", "unnamed");
+                var target = createApplication("continued", "unnamed");
+                var resized = createApplication("enlarged", "enlarged")) {
+            source.startWorker();
+            target.startWorker("--await-cutover", "--output=unnamed-output");
+            resized.startWorker("--await-cutover");
+            source.sendPayment(0, "m", "first", 100);
+            source.sendPayment(0, "m", "second", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            var input = ClusterAdmin.getResult(cluster.getAdmin()
+                            .describeTopics(List.of("unnamed-input"))
+                            .allTopicNames())
+                    .get("unnamed-input");
+            ExportedState backup = new ExportedState(backupDirectory);
+            Files.writeString(
+                    backup.getPositionsFile(),
+                    "partition,next_offset,stream_time_ms,topic_id\n0,1," + START_MS + "," + input.topicId() + "\n");
+            List<Path> totals = List.of(
+                    Files.writeString(
+                            backupDirectory.resolve("totals-00000.csv"),
+                            "merchant_id,currency,total_minor,payment_count,partition,partition_count,export_version\nm,EUR,100,1,0,1,1\n"));
+            resized.importFiles(totals).requireExitCode(0);
+            assertThat(resized.runCommand("cutover", "--from-beginning", "--skip-results")
+                            .requireExitCode(2))
+                    .contains("not all known", "continued and unnamed");
+
+            resetApplication(source);
+            target.importFiles(totals).requireExitCode(0);
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("not all known");
+            target.cutOver(backup, "--accept-missing-imports").requireExitCode(0);
+            source.sendPayment(0, "m", "third", 1);
+            assertThat(readResultsUntil(source, "third"))
+                    .hasSize(3)
+                    .last()
+                    .asString()
+                    .contains("\"total_minor\":111,");
+        }
+    }
+
+    @Test
+    void outdatedBackupOfADeletedInputIsRefused() throws IOException {
+        try (var source = createApplication("outdated", "outdated");
+                var target = createApplication("recreated", "recreated")) {
+            target.startWorker("--await-cutover");
+            restoreFirstPayment(source, target);
+            source.sendPayment(0, "m", "second", 10);
+            assertThat(source.readResults(2)).hasSize(2);
+            source.stopWorker();
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of("outdated-input")).all());
+
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("Application outdated has continued to offset 2");
+            target.sendPayment(0, "m", "second", 10);
+            target.runCommand("cutover", "--from-beginning", "--skip-results").requireExitCode(0);
+            assertThat(target.readResults(1).get(0)).contains("\"total_minor\":110,");
+        }
+    }
+
+    @Test
+    void resumeReleasesTheGroupFenceOfAResetSuccessor() throws IOException {
+        try (var source = createApplication("resumed", "resumed");
+                var target = createApplication("abandoned", "resumed")) {
+            target.startWorker("--await-cutover", "--output=resumed-output");
+            ExportedState backup = restoreFirstPayment(source, target);
+            source.waitForPublishedOffset(1);
+            source.stopWorker();
+            target.cutOver(backup, "--start-from-group=resumed").requireExitCode(0);
+            resetApplication(target);
+            source.runRecover("resume");
+
+            var groups = ClusterAdmin.getResult(cluster.getAdmin()
+                    .describeConsumerGroups(List.of("resumed"))
+                    .all());
+            assertThat(groups.get("resumed").members()).isEmpty();
+            source.startWorker();
+            source.importTotals("m,EUR,5000,5").requireExitCode(0);
+        }
+    }
+
+    @Test
+    void noImportOvertakesTheReplayIntoANewOutput() throws IOException {
+        int backlogCount = 1_000_000;
+        try (var source = createApplication("backlog", "backlog");
+                var finished = createApplication("finished", "backlog")) {
+            finished.startWorker("--await-cutover");
+            ExportedState backup = restoreFirstPayment(source, finished);
+            source.stopWorker();
+            source.sendRecords(Collections.nCopies(backlogCount, source.createPayment(0, "m", "first", 100, START_MS)));
+            finished.cutOver(backup).requireExitCode(0);
+            assertThat(fetchPublishedOffset("finished", "backlog-input")).isEqualTo(backlogCount + 1);
+        }
+    }
+
+    @Test
+    @KnownBug("The workers have committed all rows")
+    void importAfterAKilledCutoverIsRefused() throws IOException {
+        try (var source = createApplication("lagging", "lagging");
+                var interrupted = createApplication("interrupted", "lagging")) {
+            interrupted.startWorker("--await-cutover");
+            ExportedState backup = restoreFirstPayment(source, interrupted);
+            source.stopWorker();
+            source.sendRecords(Collections.nCopies(500_000, source.createPayment(0, "m", "first", 100, START_MS)));
+            List<String> command = interrupted.createCommand(
+                    "cutover", "--old-system-stopped", "--positions=" + backup.getPositionsFile());
+            TopicPartition output = new TopicPartition("interrupted-output", 0);
+            try (var cutover = cluster.startProcess("interrupted-cutover", command, Map.of())) {
+                await().atMost(MigratingApplication.TIMEOUT)
+                        .until(
+                                () -> ClusterAdmin.getResult(cluster.getAdmin()
+                                        .listOffsets(Map.of(output, OffsetSpec.latest()))
+                                        .partitionResult(output)),
+                                end -> end.offset() > 0);
+                cutover.kill();
+            }
+            interrupted.importTotals("m,EUR,5000,5").requireExitCode(2);
+        }
+    }
+
+    private static long fetchPublishedOffset(String applicationId, String topic) {
+        var published = ClusterAdmin.getResult(cluster.getAdmin()
+                        .listConsumerGroupOffsets(applicationId)
+                        .partitionsToOffsetAndMetadata())
+                .get(new TopicPartition(topic, 0));
+        return published == null ? 0 : published.offset();
     }
 
     private static MigratingApplication createApplication(String id, String inputOwner) {
