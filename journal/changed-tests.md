@@ -106,3 +106,14 @@ None shows a wrong result. Latency is not the default, because the last test wou
 **Up to 775da90d, read only, and as strict.** `MissingEvidenceTest` only extracts helpers. `LostTopicsIT` expects the flag's new value. `ResultAlignmentTest` fixes a clock offset that it had drawn at random, and keeps its assertions. `ReplayComparisonTest#lostImportHaltsUntilTheOperatorAcceptsTheState` also loses the disk and asserts the same halt; `LostImportRecoveryTest` has the case with the disk.
 
 **From 775da90d to 0388333b,** an independent model tester found three looser checks, and judged that none hides a bug. In `StateFlagRequestTest`, a failed write now blocks a task without a commit, which another test covers. The simulated operator [repeats a command after a repair](operator-after-repair.md). The mutation `NO_OFFSET_CHECK` is gone, because the receipt model holds without that guard. The other changes are as strict or stricter.
+
+## From b0689160 to c73a547b
+
+Two independent model testers read these changes, and ran none of the old tests.
+
+- **Looser: three former `@KnownBug` cases of `RestoreLimitsIT`.** They assert the new refusal and then take the way on, so only the refusal tests the fix. `--accept-provisional-results` still writes results before it compares them.
+- **Looser: two cases each of `RestoreHistoryIT` and `RestoreExactnessIT`** pass that option. Their assertions are unchanged.
+- **Looser: `models/check`** runs rotations with one election. The expected failure that it replaces had two.
+- `LostClaimTest` shows an older release's barrier by a lost one, not by one of the older format.
+
+The other changes are as strict or stricter, including those for the [surviving mutations](surviving-mutations.md).
