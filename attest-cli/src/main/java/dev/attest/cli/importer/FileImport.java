@@ -7,17 +7,22 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over one file, which sends or only validates its rows. */
@@ -29,6 +34,8 @@ final class FileImport {
 
     private static final int ROWS_PER_CLOCK_READ = 1024;
     private static final int MAX_REPORTED_ERRORS = 20;
+    private static final List<Field> KEY_FIELDS =
+            List.of(Field.MERCHANT_ID, Field.PAYMENT_ID, Field.CURRENCY, Field.PARTITION);
 
     private final Path file;
     private final PrintWriter output;
@@ -147,6 +154,28 @@ final class FileImport {
             throw new ConfigurationException(String.join("\n", errors));
         }
         output.println(file + ": valid, with " + decoder.describeCounts());
+    }
+
+    /**
+     * Returns a checksum of the {@link #KEY_FIELDS} of all rows, which a correction of timestamps or amounts preserves.
+     * Returns nothing if {@code file} cannot be parsed to its end, or no longer has {@code checksum}.
+     */
+    static Optional<String> computeKeyChecksum(Path file, UUID checksum) {
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        try (RowReader reader = RowReader.open(file)) {
+            for (Map<Field, String> fields = new EnumMap<>(Field.class); reader.readRow(fields); fields.clear()) {
+                Jobs.checkCancelled();
+                for (Field field : KEY_FIELDS) {
+                    String value = fields.getOrDefault(field, "");
+                    DigestUtils.updateDigest(digest, value.length() + ":" + value);
+                }
+            }
+            return ImportRun.File.computeChecksum(file).equals(checksum)
+                    ? Optional.of(HexFormat.of().formatHex(digest.digest()))
+                    : Optional.empty();
+        } catch (IOException | UncheckedIOException | InvalidRowException e) {
+            return Optional.empty();
+        }
     }
 
     private boolean readRow(RowReader reader) throws IOException, InvalidRowException {

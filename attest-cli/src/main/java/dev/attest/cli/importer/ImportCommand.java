@@ -9,7 +9,6 @@ import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.recovery.ChangelogSource;
-import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -26,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
@@ -81,6 +81,12 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Option(names = "--dry-run", description = "Only validates the files. Needs no broker.")
     boolean isDryRun;
+
+    @Option(
+            names = "--corrected",
+            description =
+                    "Each file replaces those at its path whose import has failed, so a cut-over no longer needs their rows.")
+    boolean isCorrected;
 
     @Parameters(
             arity = "1..*",
@@ -181,7 +187,7 @@ public final class ImportCommand implements Callable<Integer> {
                 && Set.of(HandoverState.HELD, HandoverState.NONE).containsAll(handovers);
         if (isHeld) {
             // A cut-over must also see a run that ends while it waits for a task.
-            sendUnfinishedReceipts(tasks, checksums);
+            sendUnfinishedReceipts(tasks, checksums, /* isCutoverPending= */ true);
         }
         boolean isRestorePending = isHeld && (restore != null || new RestoreState(tasks.readProperties()).hasBackup());
         List<Jobs.Job> jobs = FileImport.createJobs(
@@ -194,14 +200,18 @@ public final class ImportCommand implements Callable<Integer> {
             isResumed |= resumePoint.readRowCount() > 0;
         }
         long[] startOffsets = session.runImport(computeImportId(), () -> {
-            requireNoReplay(tasks);
+            List<HandoverState> currentHandovers = tasks.readProgress().stream()
+                    .map(progress -> HandoverState.fromProgress(progress, inputTopic))
+                    .toList();
+            requireNoReplay(currentHandovers);
+            boolean isCutoverPending = currentHandovers.contains(HandoverState.HELD);
             if (!isHeld) {
-                sendUnfinishedReceipts(tasks, checksums);
+                sendUnfinishedReceipts(tasks, checksums, isCutoverPending);
             }
             if (restore != null) {
                 restore.sendPreamble();
             }
-            Jobs.runJobs(jobs, writerCount);
+            Jobs.runJobs(isCutoverPending ? addFailureReceipts(jobs, tasks, checksums) : jobs, writerCount);
         });
         for (ResumePoint resumePoint : resumePoints) {
             resumePoint.checkFileUnchanged();
@@ -223,11 +233,32 @@ public final class ImportCommand implements Callable<Integer> {
                         .anyMatch(file -> backup == null || !backup.files().contains(file)));
     }
 
-    private void sendUnfinishedReceipts(TaskReports tasks, Map<Path, UUID> checksums) {
+    private void sendUnfinishedReceipts(TaskReports tasks, Map<Path, UUID> checksums, boolean isCutoverPending) {
         if (tasks.readMetadata().hasLevel3()) {
-            tasks.session().sendProperties(ImportReceipts.createUnfinished(files, checksums));
+            tasks.session().sendProperties(ImportReceipts.createUnfinished(files, checksums, isCutoverPending));
             tasks.session().flushBatches();
         }
+    }
+
+    /** Makes each of {@code jobs}, which are in the order of {@code files}, record the key checksum of an invalid file. */
+    private List<Jobs.Job> addFailureReceipts(List<Jobs.Job> jobs, TaskReports tasks, Map<Path, UUID> checksums) {
+        if (checksums.isEmpty() || !tasks.readMetadata().hasLevel3()) {
+            return jobs;
+        }
+        return IntStream.range(0, jobs.size())
+                .<Jobs.Job>mapToObj(index -> () -> {
+                    try {
+                        jobs.get(index).run();
+                    } catch (ConfigurationException e) {
+                        UUID checksum = checksums.get(files.get(index));
+                        if (checksum != null) {
+                            tasks.session()
+                                    .sendProperties(ImportReceipts.createCorrectable(files.get(index), checksum));
+                        }
+                        throw e;
+                    }
+                })
+                .toList();
     }
 
     /** Covers the files that are not of {@code backup}. */
@@ -254,9 +285,8 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     /** A newer snapshot includes payments that the tasks have replayed. No replay starts once the import is open. */
-    private void requireNoReplay(TaskReports tasks) throws IOException, InterruptedException {
-        for (InputProgress progress : tasks.readProgress()) {
-            HandoverState handover = HandoverState.fromProgress(progress, inputTopic);
+    private static void requireNoReplay(List<HandoverState> handovers) {
+        for (HandoverState handover : handovers) {
             if (!handover.isFinal() && !handover.equals(HandoverState.HELD)) {
                 throw new ConfigurationException(
                         "A cut-over has begun to replay payments. Finish it with 'attest cutover'"
@@ -279,7 +309,8 @@ public final class ImportCommand implements Callable<Integer> {
             restore.sendReceipts(output);
         }
         if (tasks.readMetadata().hasLevel3()) {
-            Map<String, String> receipts = ImportReceipts.createFinished(files, checksums, tasks.readProperties());
+            Map<String, String> receipts =
+                    ImportReceipts.createFinished(files, checksums, tasks.readProperties(), isCorrected);
             tasks.session().sendProperties(Map.of(RestoreState.IMPORTED, RestoreState.TRUE));
             if (hasPlainTotals) {
                 tasks.session().sendProperties(Map.of(RestoreState.IMPORTED_ROWS, RestoreState.TRUE));
