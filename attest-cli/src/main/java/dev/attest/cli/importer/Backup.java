@@ -72,6 +72,16 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
                         backupFiles);
     }
 
+    /** Returns false if the first row of {@code file} is unreadable. */
+    static boolean isBackupFile(Path file) {
+        Map<Field, String> row = new EnumMap<>(Field.class);
+        try (RowReader reader = RowReader.open(file)) {
+            return reader.readRow(row) && RowDecoder.isBackupRow(row);
+        } catch (IOException | UncheckedIOException | InvalidRowException e) {
+            return false;
+        }
+    }
+
     /** Refuses files that are not one whole backup, as far as its export version shows that. */
     void requireAllFiles() {
         RestoreState state = new RestoreState(new TreeMap<>());

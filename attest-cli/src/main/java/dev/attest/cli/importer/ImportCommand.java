@@ -9,6 +9,7 @@ import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -21,11 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
@@ -83,10 +84,10 @@ public final class ImportCommand implements Callable<Integer> {
     boolean isDryRun;
 
     @Option(
-            names = "--corrected",
+            names = ImportReceipts.ABANDON_OPTION,
             description =
-                    "Each file replaces those at its path whose import has failed, so a cut-over no longer needs their rows.")
-    boolean isCorrected;
+                    "Imports nothing, and lets a cut-over pass without the unsent rows of failed imports from these paths.")
+    boolean isAbandoning;
 
     @Parameters(
             arity = "1..*",
@@ -96,25 +97,20 @@ public final class ImportCommand implements Callable<Integer> {
 
     private final Set<Path> filesWithTotals = ConcurrentHashMap.newKeySet();
     private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
+    private boolean hasEarlyReceipts;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        for (Path file : files) {
-            if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
-                throw new ConfigurationException(file + " is not a readable, regular file");
-            }
-            ExportDirectory.requireCompleteExport(file);
-        }
         Jobs.checkThreadCount(threadCount);
         if (!Partitioner.HASHES.contains(partitioner)) {
             throw new ConfigurationException(
                     "--partitioner is " + partitioner + "; expected one of " + Partitioner.HASHES);
         }
-        Backup backup = Backup.inspectFiles(files, threadCount);
-        if (backup != null && backup.checksums().isEmpty()) {
-            output.println("This backup has export version 1, which lists no files, so its completeness is unchecked.");
+        if (isDryRun && isAbandoning) {
+            throw new ConfigurationException("expected at most one of --dry-run and " + ImportReceipts.ABANDON_OPTION);
         }
         if (isDryRun) {
+            Backup backup = inspectFiles();
             if (backup != null) {
                 backup.requireAllFiles();
             }
@@ -126,37 +122,153 @@ public final class ImportCommand implements Callable<Integer> {
             return Main.SUCCESS;
         }
         AttestConfig config = connection.createConfig();
-        Files.createDirectories(progressDirectory.toAbsolutePath());
         try (Admin admin = connection.connectAdmin()) {
-            return importFiles(config, ImportTopic.open(admin, config.getApplicationId()), backup);
+            ImportTopic topic = ImportTopic.open(admin, config.getApplicationId());
+            try (ImportSession session = topic.openSession(connection, timeout, output);
+                    ChangelogSource changelog = TaskReports.openChangelog(config)) {
+                TaskReports tasks = new TaskReports(session, changelog, topic.applicationId());
+                if (isAbandoning) {
+                    abandonFiles(tasks, topic);
+                } else {
+                    importFiles(config, tasks, topic);
+                }
+            }
+            return Main.SUCCESS;
         } catch (ExecutionException e) {
             throw new KafkaException(
                     "A request to " + connection.getBootstrapServers() + " failed: " + e.getCause(), e);
         }
     }
 
-    private int importFiles(AttestConfig config, ImportTopic topic, @Nullable Backup backup)
+    private @Nullable Backup inspectFiles() throws IOException, InterruptedException {
+        for (Path file : files) {
+            if (!isReadableFile(file)) {
+                throw new ConfigurationException(file + " is not a readable, regular file");
+            }
+            ExportDirectory.requireCompleteExport(file);
+        }
+        Backup backup = Backup.inspectFiles(files, threadCount);
+        if (backup != null && backup.checksums().isEmpty()) {
+            output.println("This backup has export version 1, which lists no files, so its completeness is unchecked.");
+        }
+        return backup;
+    }
+
+    private static boolean isReadableFile(Path file) {
+        return Files.isRegularFile(file) && Files.isReadable(file);
+    }
+
+    private void importFiles(AttestConfig config, TaskReports tasks, ImportTopic topic)
             throws IOException, InterruptedException, ExecutionException {
+        hasEarlyReceipts = mayAwaitCutover(tasks);
+        Map<Path, UUID> earlyChecksums = hasEarlyReceipts ? sendEarlyReceipts(tasks, topic) : Map.of();
+        Backup backup = inspectFiles();
+        Files.createDirectories(progressDirectory.toAbsolutePath());
         int partitionCount = topic.getPartitionCount();
         TopicDescription input = ImportTopic.describeTopic(topic.admin(), inputTopic, "check --input");
         topic.checkInput(input);
         String mismatch = PartitionerCheck.findMismatch(
                 partitioner, PartitionerCheck.sampleRecords(config, inputTopic, partitionCount), partitionCount);
-        Map<Path, UUID> checksums = computeChecksums(backup);
-        try (ImportSession session = topic.openSession(connection, timeout, output);
-                ChangelogSource changelog = TaskReports.openChangelog(config)) {
-            TaskReports tasks = new TaskReports(session, changelog, topic.applicationId());
-            tasks.readMetadata().requireInput(inputTopic);
-            if (backup != null && backup.partitionCount() != partitionCount && mismatch != null) {
-                throw new ConfigurationException(mismatch);
-            }
-            try (var recorder = new RunRecorder(connection, tasks, topic, describeFiles(checksums), backup != null)) {
-                sendFiles(tasks, topic, input, backup, checksums, mismatch);
-                recorder.markSucceeded(describeFiles(checksums));
-            }
+        List<Path> plainFiles = files.stream()
+                .filter(file -> backup == null || !backup.files().contains(file))
+                .toList();
+        Map<Path, UUID> checksums =
+                earlyChecksums.keySet().equals(Set.copyOf(plainFiles)) ? earlyChecksums : computeChecksums(plainFiles);
+        tasks.readMetadata().requireInput(inputTopic);
+        // With the same partition count, the rows of a backup keep their partitions, and the partitioner is unused.
+        if (backup != null && backup.partitionCount() != partitionCount && mismatch != null) {
+            throw new ConfigurationException(mismatch);
+        }
+        try (var recorder = new RunRecorder(connection, tasks, topic, describeFiles(checksums), backup != null)) {
+            sendFiles(tasks, topic, input, backup, checksums, mismatch);
+            recorder.markSucceeded(describeFiles(checksums));
         }
         output.println("The workers have committed all rows.");
-        return Main.SUCCESS;
+    }
+
+    /** Is independent of {@code --input}, which can be wrong. A task that has read nothing need not have committed its state. */
+    private static boolean mayAwaitCutover(TaskReports tasks) throws IOException, InterruptedException {
+        ApplicationMetadata metadata = tasks.readMetadata();
+        if (!metadata.hasLevel3()) {
+            return false;
+        }
+        List<InputProgress> commits = tasks.readLastProgress();
+        return commits.stream().allMatch(progress -> progress.positions().isEmpty())
+                || isHeld(metadata.streamInputTopics()
+                        .flatMap(name -> commits.stream().map(progress -> HandoverState.fromProgress(progress, name)))
+                        .toList());
+    }
+
+    private static boolean isHeld(List<HandoverState> handovers) {
+        return handovers.contains(HandoverState.HELD)
+                && Set.of(HandoverState.HELD, HandoverState.NONE).containsAll(handovers);
+    }
+
+    /**
+     * Precedes every check and every pass over a file, so that a cut-over sees a run that is refused or killed there.
+     *
+     * @return the checksums of the readable files that are not of a backup
+     */
+    private Map<Path, UUID> sendEarlyReceipts(TaskReports tasks, ImportTopic topic)
+            throws IOException, InterruptedException {
+        ImportSession session = tasks.session();
+        try (var recorder = new RunRecorder(connection, tasks, topic, List.of(), /* hasBackup= */ false)) {
+            List<Path> plainFiles = new ArrayList<>();
+            Map<String, String> provisionalReceipts = new TreeMap<>();
+            for (Path file : files) {
+                if (!isReadableFile(file)) {
+                    session.sendProperties(ImportReceipts.createUnreadable(file));
+                } else if (Backup.isBackupFile(file)) {
+                    session.sendProperties(
+                            ImportReceipts.createUnfinished(List.of(file), Map.of(), /* isCutoverPending= */ true));
+                } else {
+                    plainFiles.add(file);
+                    provisionalReceipts.putAll(ImportReceipts.createProvisional(file));
+                }
+            }
+            session.sendProperties(provisionalReceipts);
+            session.flushBatches();
+            Map<Path, UUID> checksums = computeChecksums(plainFiles);
+            session.sendProperties(
+                    ImportReceipts.createUnfinished(plainFiles, checksums, /* isCutoverPending= */ true));
+            session.flushBatches();
+            session.sendProperties(ImportReceipts.clearProperties(provisionalReceipts.keySet()));
+            session.flushBatches();
+            recorder.markSucceeded(List.of());
+            return checksums;
+        }
+    }
+
+    private void abandonFiles(TaskReports tasks, ImportTopic topic) throws IOException, InterruptedException {
+        if (!tasks.readMetadata().hasLevel3()) {
+            throw new ConfigurationException(
+                    ImportReceipts.ABANDON_OPTION + " needs feature level 3; see 'attest upgrade'");
+        }
+        try (var recorder = new RunRecorder(connection, tasks, topic, List.of(), /* hasBackup= */ false)) {
+            Map<String, String> properties = tasks.readProperties();
+            Map<String, String> receipts = ImportReceipts.createAbandoned(files, properties);
+            tasks.session().sendProperties(receipts);
+            tasks.session().waitForAllTasks();
+            closeImports(tasks, ImportReceipts.listOpenImports(properties));
+            recorder.markSucceeded(List.of());
+            output.println(
+                    "Abandoned " + receipts.size() + " incomplete file(s). Rows that were sent remain imported.");
+        }
+    }
+
+    /**
+     * Closes the imports of failed or killed runs once no file is incomplete. A run's receipts precede its entry in
+     * {@code importIds}, so this later read has them all.
+     */
+    private static void closeImports(TaskReports tasks, List<Long> importIds) throws IOException, InterruptedException {
+        if (importIds.isEmpty() || ImportReceipts.hasUnfinishedFile(tasks.readProperties())) {
+            return;
+        }
+        for (long importId : importIds) {
+            tasks.session().closeImport(importId);
+            tasks.session().sendProperties(ImportReceipts.createClosed(importId));
+        }
+        tasks.session().waitForAllTasks();
     }
 
     private void sendFiles(
@@ -183,11 +295,11 @@ public final class ImportCommand implements Callable<Integer> {
         List<HandoverState> handovers = tasks.readLastProgress().stream()
                 .map(progress -> HandoverState.fromProgress(progress, inputTopic))
                 .toList();
-        boolean isHeld = handovers.contains(HandoverState.HELD)
-                && Set.of(HandoverState.HELD, HandoverState.NONE).containsAll(handovers);
-        if (isHeld) {
+        boolean isHeld = isHeld(handovers);
+        long importId = computeImportId();
+        if (isHeld || hasEarlyReceipts) {
             // A cut-over must also see a run that ends while it waits for a task.
-            sendUnfinishedReceipts(tasks, checksums, /* isCutoverPending= */ true);
+            sendUnfinishedReceipts(tasks, checksums, importId, /* isCutoverPending= */ true);
         }
         boolean isRestorePending = isHeld && (restore != null || new RestoreState(tasks.readProperties()).hasBackup());
         List<Jobs.Job> jobs = FileImport.createJobs(
@@ -199,19 +311,22 @@ public final class ImportCommand implements Callable<Integer> {
         for (ResumePoint resumePoint : resumePoints) {
             isResumed |= resumePoint.readRowCount() > 0;
         }
-        long[] startOffsets = session.runImport(computeImportId(), () -> {
+        long[] startOffsets = session.runImport(importId, () -> {
             List<HandoverState> currentHandovers = tasks.readProgress().stream()
                     .map(progress -> HandoverState.fromProgress(progress, inputTopic))
                     .toList();
             requireNoReplay(currentHandovers);
             boolean isCutoverPending = currentHandovers.contains(HandoverState.HELD);
-            if (!isHeld) {
-                sendUnfinishedReceipts(tasks, checksums, isCutoverPending);
+            if (!isHeld && !hasEarlyReceipts) {
+                sendUnfinishedReceipts(tasks, checksums, importId, isCutoverPending);
+            }
+            if (isCutoverPending) {
+                sendKeyChecksums(tasks, checksums);
             }
             if (restore != null) {
                 restore.sendPreamble();
             }
-            Jobs.runJobs(isCutoverPending ? addFailureReceipts(jobs, tasks, checksums) : jobs, writerCount);
+            Jobs.runJobs(jobs, writerCount);
         });
         for (ResumePoint resumePoint : resumePoints) {
             resumePoint.checkFileUnchanged();
@@ -226,6 +341,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
         confirmImport(
                 tasks,
+                importId,
                 startOffsets,
                 restore,
                 checksums,
@@ -233,40 +349,39 @@ public final class ImportCommand implements Callable<Integer> {
                         .anyMatch(file -> backup == null || !backup.files().contains(file)));
     }
 
-    private void sendUnfinishedReceipts(TaskReports tasks, Map<Path, UUID> checksums, boolean isCutoverPending) {
+    private void sendUnfinishedReceipts(
+            TaskReports tasks, Map<Path, UUID> checksums, long importId, boolean isCutoverPending) {
         if (tasks.readMetadata().hasLevel3()) {
             tasks.session().sendProperties(ImportReceipts.createUnfinished(files, checksums, isCutoverPending));
             tasks.session().flushBatches();
+            if (isCutoverPending) {
+                tasks.session().sendProperties(ImportReceipts.createOpen(importId));
+                tasks.session().flushBatches();
+            }
         }
     }
 
-    /** Makes each of {@code jobs}, which are in the order of {@code files}, record the key checksum of an invalid file. */
-    private List<Jobs.Job> addFailureReceipts(List<Jobs.Job> jobs, TaskReports tasks, Map<Path, UUID> checksums) {
+    private void sendKeyChecksums(TaskReports tasks, Map<Path, UUID> checksums)
+            throws IOException, InterruptedException {
         if (checksums.isEmpty() || !tasks.readMetadata().hasLevel3()) {
-            return jobs;
+            return;
         }
-        return IntStream.range(0, jobs.size())
-                .<Jobs.Job>mapToObj(index -> () -> {
-                    try {
-                        jobs.get(index).run();
-                    } catch (ConfigurationException e) {
-                        UUID checksum = checksums.get(files.get(index));
-                        if (checksum != null) {
-                            tasks.session()
-                                    .sendProperties(ImportReceipts.createCorrectable(files.get(index), checksum));
-                        }
-                        throw e;
-                    }
-                })
-                .toList();
+        Map<String, String> receipts = new ConcurrentHashMap<>();
+        Jobs.runJobs(
+                checksums.entrySet().stream()
+                        .<Jobs.Job>map(entry -> () ->
+                                receipts.putAll(ImportReceipts.createCorrectable(entry.getKey(), entry.getValue())))
+                        .toList(),
+                threadCount);
+        tasks.session().sendProperties(receipts);
+        tasks.session().flushBatches();
     }
 
-    /** Covers the files that are not of {@code backup}. */
-    private Map<Path, UUID> computeChecksums(@Nullable Backup backup) throws IOException, InterruptedException {
+    /** {@code plainFiles} are those that are not of a backup. */
+    private Map<Path, UUID> computeChecksums(List<Path> plainFiles) throws IOException, InterruptedException {
         Map<Path, UUID> checksums = new ConcurrentHashMap<>();
         Jobs.runJobs(
-                files.stream()
-                        .filter(file -> backup == null || !backup.files().contains(file))
+                plainFiles.stream()
                         .<Jobs.Job>map(file -> () -> checksums.put(file, ImportRun.File.computeChecksum(file)))
                         .toList(),
                 threadCount);
@@ -297,6 +412,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     private void confirmImport(
             TaskReports tasks,
+            long importId,
             long[] startOffsets,
             @Nullable Restore restore,
             Map<Path, UUID> checksums,
@@ -309,14 +425,19 @@ public final class ImportCommand implements Callable<Integer> {
             restore.sendReceipts(output);
         }
         if (tasks.readMetadata().hasLevel3()) {
-            Map<String, String> receipts =
-                    ImportReceipts.createFinished(files, checksums, tasks.readProperties(), isCorrected);
+            Map<String, String> properties = tasks.readProperties();
+            Map<String, String> receipts = ImportReceipts.createFinished(files, checksums, properties);
+            List<Long> otherImportIds = new ArrayList<>(ImportReceipts.listOpenImports(properties));
+            if (otherImportIds.removeIf(id -> id == importId)) {
+                receipts.putAll(ImportReceipts.createClosed(importId));
+            }
             tasks.session().sendProperties(Map.of(RestoreState.IMPORTED, RestoreState.TRUE));
             if (hasPlainTotals) {
                 tasks.session().sendProperties(Map.of(RestoreState.IMPORTED_ROWS, RestoreState.TRUE));
             }
             tasks.session().sendProperties(receipts);
             tasks.session().waitForAllTasks();
+            closeImports(tasks, otherImportIds);
         }
     }
 

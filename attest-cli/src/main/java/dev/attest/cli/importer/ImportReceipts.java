@@ -1,26 +1,38 @@
 package dev.attest.cli.importer;
 
 import dev.attest.config.ConfigurationException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ledger properties that name the files whose last import has not succeeded, as
- * {@code <checksum>[/<key checksum>] <name>}. A moved file keeps its checksum. A corrected file keeps its path, and either
- * has the same {@linkplain FileImport#computeKeyChecksum key checksum} or is declared with {@code --corrected}.
+ * {@code <checksum>[/<key checksum>] <name>}. A moved file keeps its checksum. A corrected file keeps its path and its
+ * {@linkplain FileImport#computeKeyChecksum key checksum}. Any other receipt remains until the operator abandons it.
  */
 final class ImportReceipts {
+    static final String ABANDON_OPTION = "--abandon";
+
+    private static final int MAX_LISTED_COUNT = 20;
     private static final String PREFIX = "unfinished/";
+    /** Precedes the ID of an import that can be open, and whose files all have receipts. */
+    private static final String OPEN_PREFIX = "open/";
     /** No file has this name. */
     private static final String FINISHED = "/";
 
-    /** {@code checksum} is empty for a file of a backup, and {@code keyChecksum} if it is unknown. */
+    /** {@code checksum} is empty for an unreadable file or one of a backup, and {@code keyChecksum} if it is unknown. */
     private record Receipt(String property, String checksum, String keyChecksum, String name) {}
 
     private ImportReceipts() {}
@@ -41,6 +53,19 @@ final class ImportReceipts {
         return properties;
     }
 
+    /** The content of {@code file} is unknown, so any file at its path clears this receipt. */
+    static Map<String, String> createUnreadable(Path file) {
+        String value = " " + ImportRun.File.formatName(file);
+        return Map.of(PREFIX + DigestUtils.sha256Hex(value), value);
+    }
+
+    /** Identifies {@code file} by its size and modification time, while its checksum is being computed. */
+    static Map<String, String> createProvisional(Path file) throws IOException {
+        UUID version =
+                new UUID(Files.size(file), Files.getLastModifiedTime(file).toMillis());
+        return createUnfinished(List.of(file), Map.of(file, version), /* isCutoverPending= */ true);
+    }
+
     /** Replaces the receipt of {@code file} before a cut-over with one that has its key checksum, if it has any. */
     static Map<String, String> createCorrectable(Path file, UUID checksum) {
         Map<String, String> properties =
@@ -51,31 +76,68 @@ final class ImportReceipts {
         return properties;
     }
 
-    /**
-     * Clears the receipts in {@code current} that the import of {@code files} completes.
-     *
-     * @param isCorrected whether each of {@code files} replaces all earlier ones at its path
-     */
+    /** Clears the receipts in {@code current} that the import of {@code files} completes. */
     static Map<String, String> createFinished(
-            List<Path> files, Map<Path, UUID> checksums, Map<String, String> current, boolean isCorrected) {
+            List<Path> files, Map<Path, UUID> checksums, Map<String, String> current) {
         List<Receipt> receipts = listReceipts(current);
         Map<String, String> properties = new TreeMap<>();
         for (Path file : files) {
             UUID checksum = checksums.get(file);
-            String checksumText = Objects.toString(checksum, "");
-            String name = checksum == null ? String.valueOf(file.getFileName()) : ImportRun.File.formatName(file);
             for (Receipt receipt : receipts) {
-                boolean hasSameName = receipt.name().equals(name);
-                boolean isCompleted = checksum == null
-                        ? hasSameName
-                        : receipt.checksum().equals(checksumText)
-                                || (hasSameName && (isCorrected || hasSameKeys(receipt, file, checksum)));
-                if (isCompleted) {
+                if (completesReceipt(receipt, file, checksum)) {
                     properties.put(receipt.property(), FINISHED);
                 }
             }
         }
         return properties;
+    }
+
+    /** Clears the receipts in {@code current} that have the path of one of {@code files}, which need not exist. */
+    static Map<String, String> createAbandoned(List<Path> files, Map<String, String> current) {
+        Set<String> names = new HashSet<>();
+        for (Path file : files) {
+            names.add(ImportRun.File.formatName(file));
+            names.add(String.valueOf(file.getFileName()));
+        }
+        return clearProperties(listReceipts(current).stream()
+                .filter(receipt -> names.contains(receipt.name()))
+                .map(Receipt::property)
+                .toList());
+    }
+
+    static Map<String, String> clearProperties(Collection<String> names) {
+        return names.stream().collect(Collectors.toMap(name -> name, name -> FINISHED));
+    }
+
+    static Map<String, String> createOpen(long importId) {
+        return Map.of(OPEN_PREFIX + importId, RestoreState.TRUE);
+    }
+
+    static Map<String, String> createClosed(long importId) {
+        return Map.of(OPEN_PREFIX + importId, FINISHED);
+    }
+
+    static List<Long> listOpenImports(Map<String, String> properties) {
+        return properties.entrySet().stream()
+                .filter(property -> property.getKey().startsWith(OPEN_PREFIX)
+                        && !property.getValue().equals(FINISHED))
+                .map(property -> Long.valueOf(property.getKey().substring(OPEN_PREFIX.length())))
+                .toList();
+    }
+
+    static boolean hasUnfinishedFile(Map<String, String> properties) {
+        return !listReceipts(properties).isEmpty();
+    }
+
+    /** {@code checksum} is null for a file of a backup, which also replaces a damaged copy at its path. */
+    private static boolean completesReceipt(Receipt receipt, Path file, @Nullable UUID checksum) {
+        boolean hasSamePath = receipt.name().equals(ImportRun.File.formatName(file));
+        if (checksum == null) {
+            return receipt.name().equals(String.valueOf(file.getFileName()))
+                    || (hasSamePath && receipt.keyChecksum().isEmpty());
+        }
+        return receipt.checksum().equals(checksum.toString())
+                || (hasSamePath && (receipt.checksum().isEmpty() || hasSameKeys(receipt, file, checksum)));
     }
 
     private static boolean hasSameKeys(Receipt receipt, Path file, UUID checksum) {
@@ -104,9 +166,11 @@ final class ImportReceipts {
                 listReceipts(properties).stream().map(Receipt::name).sorted().toList();
         if (!names.isEmpty()) {
             throw new ConfigurationException("An import is running, was killed or has failed: " + names.size()
-                    + " file(s) are incomplete, such as " + names.get(0)
-                    + ". Import them until that exits with 0, then repeat this command. If a changed file at the same"
-                    + " path replaces an incomplete one, import it with --corrected");
+                    + " file(s) are incomplete: "
+                    + names.stream().limit(MAX_LISTED_COUNT).collect(Collectors.joining(", "))
+                    + (names.size() > MAX_LISTED_COUNT ? " and others" : "")
+                    + ". Import them until that exits with 0, then repeat this command. If a file is not needed, or you have"
+                    + " imported its replacement, run 'attest import " + ABANDON_OPTION + " FILE'");
         }
     }
 }

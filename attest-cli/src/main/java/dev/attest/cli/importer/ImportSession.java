@@ -58,6 +58,11 @@ final class ImportSession implements AutoCloseable {
         return startOffsets;
     }
 
+    /** Sends the closing marker of another run. */
+    void closeImport(long importId) {
+        broadcastMarker(ImportMarker.createClosing(importId));
+    }
+
     /** Returns once every task has committed its {@link ImportLedger} again. The marker closes no import. */
     void requestLedgers() {
         broadcastMarker(ImportMarker.createClosing(0));

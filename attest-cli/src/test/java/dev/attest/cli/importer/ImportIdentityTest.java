@@ -41,13 +41,11 @@ class ImportIdentityTest {
         Map<String, String> properties =
                 ImportReceipts.createUnfinished(List.of(failed), Map.of(failed, FIRST_CHECKSUM), true);
 
-        properties.putAll(
-                ImportReceipts.createFinished(List.of(other), Map.of(other, SECOND_CHECKSUM), properties, false));
+        properties.putAll(ImportReceipts.createFinished(List.of(other), Map.of(other, SECOND_CHECKSUM), properties));
         assertThatThrownBy(() -> ImportReceipts.requireFinishedImports(properties))
                 .hasMessageContaining(failed.toString());
 
-        properties.putAll(
-                ImportReceipts.createFinished(List.of(other), Map.of(other, FIRST_CHECKSUM), properties, false));
+        properties.putAll(ImportReceipts.createFinished(List.of(other), Map.of(other, FIRST_CHECKSUM), properties));
         ImportReceipts.requireFinishedImports(properties);
     }
 
@@ -66,7 +64,7 @@ class ImportIdentityTest {
     void receiptIsClearedFromTheSamePathOnlyByACorrection(
             String failedRows,
             String laterRows,
-            boolean isCorrected,
+            boolean isAbandoned,
             boolean expectsCompletion,
             @TempDir Path directory)
             throws IOException {
@@ -75,7 +73,10 @@ class ImportIdentityTest {
         Map<Path, UUID> checksums = Map.of(file, writeRows(file, laterRows));
         properties.putAll(ImportReceipts.createUnfinished(List.of(file), checksums, true));
 
-        assertThat(ImportReceipts.createFinished(List.of(file), checksums, properties, isCorrected))
+        assertThat(
+                        isAbandoned
+                                ? ImportReceipts.createAbandoned(List.of(file), properties)
+                                : ImportReceipts.createFinished(List.of(file), checksums, properties))
                 .hasSize(expectsCompletion ? 2 : 1);
     }
 

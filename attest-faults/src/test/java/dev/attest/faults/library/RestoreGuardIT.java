@@ -11,15 +11,18 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -308,6 +311,68 @@ class RestoreGuardIT {
             target.runCommand("cutover", "--from-beginning").requireExitCode(0);
             target.sendPayment(null, "m", "b", 1);
             assertThat(target.readResults(1).get(0)).contains("duplicate");
+        }
+    }
+
+    @Test
+    void refusedImportBlocksTheCutoverUntilItIsRepeatedOrAbandoned(@TempDir Path backup) throws IOException {
+        Files.writeString(backup.resolve("positions.csv"), "partition,next_offset,stream_time_ms\n0,2,1701000000000\n");
+        Path expired = Files.writeString(
+                backup.resolve("ids-00000.csv"),
+                "merchant_id,payment_id,timestamp_ms,partition,partition_count,export_version\nm,a,1700000000000,0,1,1\n");
+        Path empty = Files.createFile(directory.resolve("empty.csv.gz"));
+        Path missing = directory.resolve("missing.csv");
+        try (var target = new MigratingApplication(cluster, directory, "refused", "refused", 1)) {
+            target.startWorker("--await-cutover");
+            for (Path file : List.of(empty, missing, expired)) {
+                target.importFiles(List.of(file)).requireExitCode(2);
+            }
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("3 file(s)", "empty.csv.gz", "missing.csv", "ids-00000.csv", "--abandon");
+
+            assertThat(target.importFiles(List.of(empty, expired), "--abandon").requireExitCode(0))
+                    .contains("Abandoned 2 ");
+            Files.writeString(missing, "merchant_id,payment_id,timestamp_ms\nm,a,1700000000000\n");
+            target.importFiles(List.of(missing)).requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.sendPayment(null, "m", "a", 1);
+            assertThat(target.readResults(1).get(0)).contains("duplicate");
+        }
+    }
+
+    @Test
+    void killedImportIsClosedOnceItsReplacedFileIsAbandoned() throws IOException {
+        try (var target = new MigratingApplication(cluster, directory, "killed", "killed", 1);
+                var consumer = new KafkaConsumer<>(
+                        Map.<String, Object>of(
+                                "bootstrap.servers", cluster.getBootstrapServers(), "auto.offset.reset", "earliest"),
+                        new ByteArrayDeserializer(),
+                        new ByteArrayDeserializer())) {
+            target.startWorker("--await-cutover");
+            target.getJob().waitForVerdicts();
+            target.stopWorker();
+            String header = "merchant_id,currency,total_minor,payment_count\n";
+            Path file = Files.writeString(directory.resolve("killed.csv"), header + "other,EUR,5,1\n");
+            var command = cluster.startProcess(
+                    "killed-import",
+                    target.createCommand("import", "--progress-directory=" + directory, file.toString()),
+                    Map.of());
+            consumer.assign(List.of(new TopicPartition("killed-import", 0)));
+            // Only a marker has a key.
+            await().pollInSameThread()
+                    .atMost(MigratingApplication.TIMEOUT)
+                    .untilAsserted(() ->
+                            assertThat(consumer.poll(Duration.ofMillis(100))).anyMatch(record -> record.key() != null));
+            command.kill();
+            target.startWorker("--await-cutover");
+
+            Files.writeString(file, header + "m,EUR,500,1\n");
+            target.importFiles(List.of(file)).requireExitCode(0);
+            assertThat(target.importFiles(List.of(file), "--abandon").requireExitCode(0))
+                    .contains("Abandoned 1 ");
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.sendPayment(null, "m", "a", 1);
+            assertThat(target.readResults(1).get(0)).contains("\"total_minor\":501,");
         }
     }
 
