@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
+import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.payments.ImportBatch;
@@ -336,6 +337,43 @@ class RestoreGuardIT {
             target.importFiles(List.of(missing)).requireExitCode(0);
             target.runCommand("cutover", "--from-beginning").requireExitCode(0);
             target.sendPayment(null, "m", "a", 1);
+            assertThat(target.readResults(1).get(0)).contains("duplicate");
+        }
+    }
+
+    @Test
+    @KnownBug("exit code of a cut-over without the snapshot")
+    void importThatNeverReachesTheApplicationBlocksTheCutover() throws IOException {
+        try (var target = new MigratingApplication(cluster, directory, "unreached", "unreached", 1)) {
+            target.startWorker("--await-cutover");
+            Path file = Files.writeString(
+                    directory.resolve("unreached.csv"), "merchant_id,payment_id,timestamp_ms\nm,a,1700000000000\n");
+            target.importFiles(List.of(file), "--unknown-option").requireExitCode(2);
+
+            assertThat(target.runCommand("cutover", "--from-beginning").exitCode())
+                    .as("exit code of a cut-over without the snapshot")
+                    .isNotZero();
+        }
+    }
+
+    @Test
+    void otherFileAtTheSamePathCompletesNoFailedImport() throws IOException {
+        try (var target = new MigratingApplication(cluster, directory, "parts", "parts", 1)) {
+            target.startWorker("--await-cutover");
+            String header = "merchant_id,payment_id,timestamp_ms\n";
+            Path file = Files.writeString(
+                    directory.resolve("part.csv"), header + "m,invalid,yesterday\nm,first,1700000000000");
+            target.importFiles(List.of(file)).requireExitCode(2);
+            Files.writeString(file, header + "other,unrelated,1700000000000");
+            target.importFiles(List.of(file)).requireExitCode(0);
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains(file.toString(), "--abandon");
+
+            Files.writeString(file, header + "m,first,1700000000000");
+            target.importFiles(List.of(file)).requireExitCode(0);
+            target.importFiles(List.of(file), "--abandon").requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.sendPayment(0, "m", "first", 100);
             assertThat(target.readResults(1).get(0)).contains("duplicate");
         }
     }
