@@ -8,11 +8,13 @@ import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.payments.ImportBatch;
+import dev.attest.payments.ImportMarker;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -388,19 +390,22 @@ class RestoreGuardIT {
                         new ByteArrayDeserializer())) {
             target.startWorker("--await-cutover");
             target.getJob().waitForVerdicts();
-            target.stopWorker();
             String header = "merchant_id,currency,total_minor,payment_count\n";
-            Path file = Files.writeString(directory.resolve("killed.csv"), header + "other,EUR,5,1\n");
+            // The invalid last row keeps the file incomplete even if the kill is late.
+            Path file = Files.writeString(
+                    directory.resolve("killed.csv"),
+                    header + "other,EUR,5,1\n".repeat(1_000_000) + "other,EUR,invalid,1\n");
             var command = cluster.startProcess(
                     "killed-import",
                     target.createCommand("import", "--progress-directory=" + directory, file.toString()),
                     Map.of());
             consumer.assign(List.of(new TopicPartition("killed-import", 0)));
-            // Only a marker has a key.
+            // Only a marker has a key, and the first one other than ledgerRequest opens the import.
+            byte[] ledgerRequest = ImportMarker.createClosing(0).encodeKey();
             await().pollInSameThread()
                     .atMost(MigratingApplication.TIMEOUT)
-                    .untilAsserted(() ->
-                            assertThat(consumer.poll(Duration.ofMillis(100))).anyMatch(record -> record.key() != null));
+                    .untilAsserted(() -> assertThat(consumer.poll(Duration.ofMillis(100)))
+                            .anyMatch(record -> record.key() != null && !Arrays.equals(record.key(), ledgerRequest)));
             command.kill();
             target.startWorker("--await-cutover");
 
