@@ -4,10 +4,10 @@ Found in a model's review of the code. `totals/part-0.csv` cleared the receipt o
 
 **Cause.** Receipts and the import history identified a file by its name alone.
 
-**Fix.** A file completes another only if it has the same absolute path or the same bytes. Different files at one path, also on two machines, still count as a correction.
+**Fix.** Before a cut-over, each path and checksum has its own receipt. A file clears it if it has the same bytes, or the same path and the same keys in all rows. The import history identifies a file by its absolute path or its bytes.
 
-**Test.** `RestoreExactnessIT.fileOfAnotherDirectoryCompletesNoFailedImport` and `ImportIdentityTest`.
+**Failed attempt.** Identification by the absolute path let a different file at that path count as a correction.
 
-**Cost.** A corrected file must keep its path.
+**Test.** `RestoreExactnessIT.fileOfAnotherDirectoryCompletesNoFailedImport`, `RestoreGuardIT.otherFileAtTheSamePathCompletesNoFailedImport` and `ImportIdentityTest`.
 
-**Open.** After a different file at the same path, `cutover` exits with 0, and a retry of the failed file's ID is accepted: `RestoreLimitsIT#otherFileAtTheSamePathCompletesNoFailedImport`.
+**Cost.** After a syntax error or a change of keys, a corrected file also needs `import --abandon`. Before a cut-over, a file that is not of a backup is parsed once more and hashed once more.
