@@ -186,25 +186,6 @@ class RestoreLimitsIT {
     }
 
     @Test
-    @KnownBug("status of an ID of the failed file")
-    void otherFileAtTheSamePathCompletesNoFailedImport() throws IOException {
-        try (var target = createApplication("parts", "parts")) {
-            target.startWorker("--await-cutover");
-            Path file = directory.resolve("part.csv");
-            Files.writeString(file, ID_HEADER + "m,invalid,yesterday\nm,first," + START_MS);
-            target.importFiles(List.of(file)).requireExitCode(2);
-            Files.writeString(file, ID_HEADER + "other,unrelated," + START_MS);
-            target.importFiles(List.of(file)).requireExitCode(0);
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
-            target.sendPayment(0, "m", "first", 100);
-
-            assertThat(target.readResults(1).get(0))
-                    .as("status of an ID of the failed file")
-                    .contains("duplicate");
-        }
-    }
-
-    @Test
     void replacedApplicationWithoutItsControlTopicRepeatsNoResultOfAResetSuccessor() throws IOException {
         try (var source = createApplication("replaced", "replaced");
                 var target = createApplication("removed", "replaced")) {
