@@ -25,8 +25,22 @@ public record OutputIndex(int coordinatorEpoch, List<TransactionId> repairedTran
     private static final int FORMAT_VERSION = 1;
     private static final byte[] KEY = "outputs".getBytes(StandardCharsets.UTF_8);
 
-    /** Consecutive sequence numbers of the transaction, whose first batch is at or after {@code searchOffset}. */
-    public record Range(TopicPartition partition, long searchOffset, int firstSequence, int recordCount) {}
+    /**
+     * Consecutive sequence numbers of the transaction, whose first batch is at or after {@code searchOffset}.
+     *
+     * @param laterRecordCount the number of other tasks' records of the transaction that follow in {@code partition}
+     */
+    public record Range(
+            TopicPartition partition, long searchOffset, int firstSequence, int recordCount, int laterRecordCount) {
+        public Range(TopicPartition partition, long searchOffset, int firstSequence, int recordCount) {
+            this(partition, searchOffset, firstSequence, recordCount, 0);
+        }
+
+        /** Returns the number of the transaction's records in {@code partition}, of all tasks. */
+        public long getTotalRecordCount() {
+            return (long) firstSequence + recordCount + laterRecordCount;
+        }
+    }
 
     /** Returns null for another kind of record, and throws a {@link LogException} for an unreadable index. */
     public static @Nullable OutputIndex decodeRecord(
@@ -58,11 +72,16 @@ public record OutputIndex(int coordinatorEpoch, List<TransactionId> repairedTran
         while (input.getRemaining() > 0) {
             String name = input.readString();
             topic = name.isEmpty() ? topic : name;
-            ranges.add(new Range(
-                    new TopicPartition(topic, input.readVarInt()),
-                    input.readVarLong(),
-                    input.readVarInt(),
-                    input.readVarInt()));
+            TopicPartition partition = new TopicPartition(topic, input.readVarInt());
+            long searchOffset = input.readVarLong();
+            int firstSequence = input.readVarInt();
+            int recordCount = input.readVarInt();
+            int laterRecordCount = 0;
+            if (recordCount == 0) {
+                laterRecordCount = input.readVarInt();
+                recordCount = input.readVarInt();
+            }
+            ranges.add(new Range(partition, searchOffset, firstSequence, recordCount, laterRecordCount));
         }
         return new OutputIndex(coordinatorEpoch, repaired, ranges);
     }
@@ -84,6 +103,11 @@ public record OutputIndex(int coordinatorEpoch, List<TransactionId> repairedTran
             output.writeVarLong(range.partition().partition());
             output.writeVarLong(range.searchOffset());
             output.writeVarLong(range.firstSequence());
+            // A count of 0 is the prefix of laterRecordCount.
+            if (range.laterRecordCount() > 0 || range.recordCount() == 0) {
+                output.writeVarLong(0);
+                output.writeVarLong(range.laterRecordCount());
+            }
             output.writeVarLong(range.recordCount());
         }
         return new ProducerRecord<>(changelog.topic(), changelog.partition(), KEY.clone(), output.toByteArray());

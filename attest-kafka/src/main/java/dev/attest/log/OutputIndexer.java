@@ -54,14 +54,21 @@ public final class OutputIndexer {
             List<TaskOutputs> tasks, int coordinatorEpoch, Predicate<TaskOutputs> isSelected) {
         List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
         Map<TopicPartition, Integer> endSequences = new HashMap<>();
+        Map<TopicPartition, Integer> totalCounts = new HashMap<>();
+        for (TaskOutputs task : tasks) {
+            task.recordCounts().forEach((partition, count) -> totalCounts.merge(partition, count, Integer::sum));
+        }
         for (TaskOutputs task : tasks) {
             List<OutputIndex.Range> ranges = new ArrayList<>();
-            task.recordCounts()
-                    .forEach((partition, count) -> ranges.add(new OutputIndex.Range(
-                            partition,
-                            searchOffsets.getOrDefault(partition, 0L),
-                            endSequences.merge(partition, count, Integer::sum) - count,
-                            count)));
+            task.recordCounts().forEach((partition, count) -> {
+                int endSequence = endSequences.merge(partition, count, Integer::sum);
+                ranges.add(new OutputIndex.Range(
+                        partition,
+                        searchOffsets.getOrDefault(partition, 0L),
+                        endSequence - count,
+                        count,
+                        totalCounts.getOrDefault(partition, 0) - endSequence));
+            });
             if (isSelected.test(task)) {
                 ranges.sort(Comparator.comparing(range -> range.partition().topic()));
                 // A repair has an index even without outputs.

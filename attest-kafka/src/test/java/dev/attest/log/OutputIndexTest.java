@@ -58,6 +58,20 @@ class OutputIndexTest {
     }
 
     @Test
+    void indexOfEachTaskHasTheTotalRecordCountOfASharedPartition() {
+        var records = indexer.createIndexes(
+                List.of(
+                        new TaskOutputs(CHANGELOG, Map.of(OUTPUT, 2), List.of(), null),
+                        new TaskOutputs(new TopicPartition(CHANGELOG.topic(), 4), Map.of(OUTPUT, 3), List.of(), null)),
+                0);
+
+        assertThat(HexFormat.of().formatHex(records.get(0).value())).isEqualTo("010100036f7574050000000302");
+        assertThat(listRanges(records))
+                .extracting(OutputIndex.Range::getTotalRecordCount)
+                .containsExactly(5L, 5L);
+    }
+
+    @Test
     void indexOfManyPartitionsIsSplitIntoSmallRecords() {
         Map<TopicPartition, Integer> counts = new HashMap<>();
         IntStream.range(0, 2_048).forEach(index -> counts.put(new TopicPartition("out", index), 1));

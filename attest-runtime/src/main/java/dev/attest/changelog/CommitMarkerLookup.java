@@ -7,11 +7,13 @@ import dev.attest.log.TransactionId;
 import dev.attest.runtime.Request;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the outcome of a completed transaction in growing tails of several changelog partitions. */
+/** Finds the outcome of a completed transaction, and its record count in one output, in growing tails of several changelog partitions. */
 final class CommitMarkerLookup {
     private static final int SPAN_FACTOR = 16;
 
@@ -22,12 +24,16 @@ final class CommitMarkerLookup {
 
     private final ChangelogAccess changelog;
     private final TransactionId transaction;
+    private final TopicPartition output;
     private final Queue<Tail> tails = new ArrayDeque<>();
     private @Nullable Request<OffsetRange> offsets;
     private @Nullable TransactionScan scan;
     private boolean isCommitted;
+    private OptionalLong recordCount = OptionalLong.empty();
 
-    CommitMarkerLookup(ChangelogAccess changelog, TransactionId transaction, List<Integer> tasks) {
+    CommitMarkerLookup(
+            ChangelogAccess changelog, TransactionId transaction, TopicPartition output, List<Integer> tasks) {
+        this.output = output;
         this.changelog = changelog;
         this.transaction = transaction;
         tasks.forEach(task ->
@@ -58,7 +64,10 @@ final class CommitMarkerLookup {
         long startOffset = Math.max(range.start(), range.end() - tail.offsetCount());
         if (scan == null) {
             scan = new TransactionScan(
-                    changelog, transaction, new OutputIndex.Range(tail.partition(), startOffset, 0, 0));
+                    changelog,
+                    transaction,
+                    new OutputIndex.Range(tail.partition(), startOffset, 0, 0),
+                    record -> readIndex(tail.partition(), record));
         }
         if (!scan.poll()) {
             return false;
@@ -66,13 +75,32 @@ final class CommitMarkerLookup {
         tails.remove();
         if (scan.isCertain()) {
             isCommitted = scan.hasMarker(BatchHeader.Kind.COMMIT);
-            tails.clear();
+            // A task of the transaction has no range for an output to which it wrote nothing.
+            if (!isCommitted || recordCount.isPresent()) {
+                tails.clear();
+            }
         } else if (startOffset > range.start() && tail.offsetCount() < MAX_OFFSET_COUNT) {
             tails.add(new Tail(tail.partition(), tail.offsetCount() * SPAN_FACTOR));
         }
         offsets = null;
         scan = null;
         return true;
+    }
+
+    private void readIndex(TopicPartition partition, ConsumerRecord<byte[], byte[]> record) {
+        OutputIndex index = OutputIndex.decodeRecord(partition, record.key(), record.value());
+        if (index != null) {
+            for (OutputIndex.Range range : index.ranges()) {
+                if (range.partition().equals(output)) {
+                    recordCount = OptionalLong.of(range.getTotalRecordCount());
+                }
+            }
+        }
+    }
+
+    /** Returns how many records the transaction wrote to the output, if an {@link OutputIndex} states it. */
+    OptionalLong getRecordCount() {
+        return recordCount;
     }
 
     TransactionId getTransaction() {

@@ -1,6 +1,8 @@
 package dev.attest.changelog;
 
 import dev.attest.log.BatchHeader;
+import dev.attest.log.LogException;
+import dev.attest.log.TransactionId;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
 import java.util.List;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes a commit marker again that one output partition has lost. It requires that the coordinator has completed the
- * transaction, and that a changelog has committed it. The task never waits for these requests.
+ * transaction, that a changelog has committed it, and that the partition has all records that its output index counts.
+ * The task never waits for these requests.
  */
 public final class LostMarkerRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(LostMarkerRepair.class);
@@ -81,16 +84,21 @@ public final class LostMarkerRepair {
     private void startRepair(BatchHeader batch) {
         isRepairing = true;
         if (lookup == null || !lookup.getTransaction().equals(batch.getTransactionId())) {
-            lookup = new CommitMarkerLookup(changelog, batch.getTransactionId(), writingTasks.get());
+            lookup = new CommitMarkerLookup(changelog, batch.getTransactionId(), output, writingTasks.get());
         }
     }
 
     /** Returns whether the round has ended. */
     private boolean pollWrite(CommitMarkerLookup ended) {
-        String failure = "the end of the changelog does not have its commit";
-        if (ended.isCommitted()) {
+        String failure;
+        if (!ended.isCommitted()) {
+            failure = "the end of the changelog does not have its commit";
+        } else if (ended.getRecordCount().isEmpty()) {
+            failure = "no output index proves that the partition has all of its records";
+        } else {
             if (write == null) {
-                write = scheduling.watch(changelog.log().writeCommitMarker(output, ended.getTransaction()));
+                write = scheduling.watch(writeMarkerIfComplete(
+                        ended.getTransaction(), ended.getRecordCount().getAsLong()));
             }
             if (!write.isDone()) {
                 return false;
@@ -109,5 +117,29 @@ public final class LostMarkerRepair {
                     failure);
         }
         return true;
+    }
+
+    private CompletableFuture<Void> writeMarkerIfComplete(TransactionId transaction, long expectedCount) {
+        return countMissingRecords(transaction, stableOffset, expectedCount)
+                .thenCompose(missingCount -> missingCount == 0
+                        ? changelog.log().writeCommitMarker(output, transaction)
+                        : CompletableFuture.failedFuture(new LogException(
+                                "the partition has lost " + missingCount + " of its " + expectedCount + " records",
+                                null)));
+    }
+
+    /** Returns {@code expectedCount} minus the number of records of {@code transaction} from {@code offset} on. */
+    private CompletableFuture<Long> countMissingRecords(TransactionId transaction, long offset, long expectedCount) {
+        return changelog.log().readBatches(output, offset).thenCompose(page -> {
+            long missingCount = expectedCount
+                    - page.batches().stream()
+                            .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL
+                                    && batch.getTransactionId().equals(transaction))
+                            .mapToLong(batch -> batch.lastOffset() - batch.baseOffset() + 1)
+                            .sum();
+            return missingCount <= 0 || page.nextOffset() >= page.highWatermark()
+                    ? CompletableFuture.completedFuture(missingCount)
+                    : countMissingRecords(transaction, page.nextOffset(), missingCount);
+        });
     }
 }

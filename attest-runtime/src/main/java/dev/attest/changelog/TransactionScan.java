@@ -6,6 +6,7 @@ import dev.attest.log.OutputIndex;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TransactionId;
 import dev.attest.runtime.Request;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionScan {
     private final TransactionId transaction;
     private final OutputIndex.Range range;
+    private final Consumer<ConsumerRecord<byte[], byte[]>> recordListener;
     private final BatchScan batches;
     private final Request<Long> endOffset;
     private final PackedRecords records = new PackedRecords();
@@ -26,6 +28,16 @@ final class TransactionScan {
     private BatchHeader.@Nullable Kind marker;
 
     TransactionScan(ChangelogAccess changelog, TransactionId transaction, OutputIndex.Range range) {
+        this(changelog, transaction, range, record -> {});
+    }
+
+    /** {@code recordListener} receives each record of the transaction, also those outside {@code range}. */
+    TransactionScan(
+            ChangelogAccess changelog,
+            TransactionId transaction,
+            OutputIndex.Range range,
+            Consumer<ConsumerRecord<byte[], byte[]>> recordListener) {
+        this.recordListener = recordListener;
         this.transaction = transaction;
         this.range = range;
         batches = new BatchScan(changelog.log(), range.partition(), range.searchOffset(), changelog.scheduling());
@@ -66,6 +78,7 @@ final class TransactionScan {
         } else if (epochDistance == 0 && batch.kind() == BatchHeader.Kind.TRANSACTIONAL) {
             isAfterBatch = true;
             for (ConsumerRecord<byte[], byte[]> record : page.decodeRecords(batch)) {
+                recordListener.accept(record);
                 recordEndOffset = record.offset() + 1;
                 long index = batch.baseSequence() + record.offset() - batch.baseOffset() - range.firstSequence();
                 if (index >= 0 && index < range.recordCount()) {

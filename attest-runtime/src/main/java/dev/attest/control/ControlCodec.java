@@ -220,6 +220,7 @@ public final class ControlCodec {
         } else if (record instanceof TaskProducers producers) {
             writer.writeLong(TASK_PRODUCERS)
                     .writeLong(producers.partition())
+                    .writeUuid(producers.changelogId())
                     .writeList(producers.producerIds(), writer::writeLong);
         } else if (record instanceof CommitSupplement supplement) {
             writer.writeLong(COMMIT_SUPPLEMENT)
@@ -384,7 +385,8 @@ public final class ControlCodec {
                         reader.readCount(),
                         readMap(reader, name -> reader.readUuid()),
                         readMap(reader, name -> reader.readString()));
-            case TASK_PRODUCERS -> new TaskProducers(reader.readCount(), reader.readList(reader::readLong));
+            case TASK_PRODUCERS ->
+                new TaskProducers(reader.readCount(), reader.readUuid(), reader.readList(reader::readLong));
             case SHARED_OUTPUT -> new ControlRecord.SharedOutput(reader.readUuid());
             case BASELINE ->
                 new ControlRecord.Baseline(

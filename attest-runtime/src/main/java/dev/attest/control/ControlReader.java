@@ -251,8 +251,8 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
-    public List<Long> getProducerIds(int partition) {
-        return visible.getProducerIds(partition);
+    public List<Long> getProducerIds(int partition, UUID changelogId) {
+        return visible.getProducerIds(partition, changelogId);
     }
 
     @Override

@@ -173,8 +173,12 @@ public sealed interface ControlRecord {
     /** Precedes a task's first result in another task's partition of the topic, whose results are then no evidence. It has no tombstone. */
     record SharedOutput(UUID topicId) implements ControlRecord {}
 
-    /** The last producer IDs that could commit a task's results, oldest first. They outlast their transactional IDs. */
-    record TaskProducers(int partition, List<Long> producerIds) implements ControlRecord {}
+    /**
+     * The last producer IDs that could commit a task's results, oldest first. They outlast their transactional IDs.
+     *
+     * @param changelogId the changelog's topic ID. A mirror has another one, and assigns these IDs to other producers
+     */
+    record TaskProducers(int partition, UUID changelogId, List<Long> producerIds) implements ControlRecord {}
 
     /** The topic IDs and the tables' attributes of a confirmed commit of format version 1, which cannot hold them. */
     record CommitSupplement(int partition, SortedMap<String, UUID> topicIds, SortedMap<String, String> attributes)

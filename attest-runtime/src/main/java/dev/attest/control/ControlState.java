@@ -43,7 +43,7 @@ public final class ControlState implements ControlView {
     private final Map<Integer, CandidateSet> candidateSets = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.PendingDeadLetter> pendingDeadLetters = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.CommitSupplement> supplements = new ConcurrentHashMap<>();
-    private final Map<Integer, List<Long>> producerIds = new ConcurrentHashMap<>();
+    private final Map<Integer, ControlRecord.TaskProducers> taskProducers = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -208,7 +208,7 @@ public final class ControlState implements ControlView {
         } else if (record instanceof ControlRecord.CommitSupplement supplement) {
             supplements.compute(supplement.partition(), (partition, previous) -> isLive ? supplement : null);
         } else if (record instanceof ControlRecord.TaskProducers producers) {
-            producerIds.put(producers.partition(), isLive ? producers.producerIds() : List.of());
+            taskProducers.compute(producers.partition(), (partition, previous) -> isLive ? producers : null);
         } else if (record instanceof ControlRecord.Member member) {
             roster.setMember(member.worker(), isLive ? member : null);
         } else if (record instanceof ControlRecord.Proposal proposal) {
@@ -280,8 +280,9 @@ public final class ControlState implements ControlView {
     }
 
     @Override
-    public List<Long> getProducerIds(int partition) {
-        return producerIds.getOrDefault(partition, List.of());
+    public List<Long> getProducerIds(int partition, UUID changelogId) {
+        ControlRecord.TaskProducers producers = taskProducers.get(partition);
+        return producers != null && producers.changelogId().equals(changelogId) ? producers.producerIds() : List.of();
     }
 
     @Override

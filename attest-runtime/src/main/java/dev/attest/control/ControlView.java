@@ -65,8 +65,8 @@ public interface ControlView {
         return null;
     }
 
-    /** Returns the IDs of the task's {@link ControlRecord.TaskProducers}. */
-    default List<Long> getProducerIds(int partition) {
+    /** Returns the IDs of the task's {@link ControlRecord.TaskProducers} if it names {@code changelogId}. */
+    default List<Long> getProducerIds(int partition, UUID changelogId) {
         return List.of();
     }
 

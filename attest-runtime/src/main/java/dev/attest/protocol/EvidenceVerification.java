@@ -253,7 +253,7 @@ public final class EvidenceVerification {
             started.startSearch(
                     end,
                     barrier.getOffset(),
-                    ownership.control().getProducerIds(changelog.partition().partition()));
+                    ownership.control().getProducerIds(changelog.partition().partition(), changelogId));
         }
         return started;
     }

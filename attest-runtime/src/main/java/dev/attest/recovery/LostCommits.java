@@ -42,6 +42,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 control.getBaseline(partition));
         List<TopicPartition> candidates =
                 new ArrayList<>(List.of(source.openChangelog(partition).partition()));
+        UUID changelogId = source.getIdentity(partition).changelogTopicId();
 
         for (var topic : description.topics().entrySet()) {
             TopicPartition name = new TopicPartition(topic.getKey(), partition);
@@ -52,7 +53,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 check.startSearch(
                         new LostCommitCheck.OutputEnd(name.topic(), id, endOffset),
                         source.getOffsets(partition).end(),
-                        control.getProducerIds(partition));
+                        control.getProducerIds(partition, changelogId));
             }
         }
         while (!check.pollSearches(isFenced)) {
@@ -63,7 +64,6 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
         }
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
-        UUID changelogId = source.getIdentity(partition).changelogTopicId();
         scheduling.waitUntil(
                 "the write receipt of task " + partition, () -> check.pollReceipt(groupOffsets, changelogId));
         LostCommits evidence =

@@ -3,7 +3,6 @@ package dev.attest.task;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.ChainMonitor;
 import dev.attest.changelog.Changelog;
-import dev.attest.changelog.LostMarkerRepair;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlAttributes;
@@ -59,7 +58,7 @@ final class ActiveTask implements Participant {
     private final ChangelogGrowth growth;
     private final MigrationReader migration;
     private final ChainMonitor chainMonitor;
-    private final List<LostMarkerRepair> markerRepairs;
+    private final OutputMarkers outputMarkers;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
@@ -133,7 +132,7 @@ final class ActiveTask implements Participant {
         growth = new ChangelogGrowth(changelog.partition(), store, context);
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());
-        markerRepairs = OutputMarkers.createRepairs(source, state.getEvidenceWriter(), context);
+        outputMarkers = new OutputMarkers(source, state.getEvidenceWriter(), context);
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         hasUnsealedRewind = last != null
                 && !progress.positions().equals(last.header().progress().positions());
@@ -157,7 +156,8 @@ final class ActiveTask implements Participant {
                                         /* isDryRun= */ false,
                                         new CandidateSetClient(changelog.partition(), agreement, context, host))));
         supplements = new CommitSupplements(changelog.partition(), agreement, context.ownership(), host);
-        producerIds = new ProducerIdPublisher(changelog.partition(), context.ownership());
+        producerIds = new ProducerIdPublisher(
+                changelog.partition(), context.monitor().getChangelog().id(), context.ownership());
         sealedProgress = progress;
         if (last != null && !hasUnsealedRewind) {
             supplements.recordCommit(last.header(), progress.withTopicIds(inputIds));
@@ -191,7 +191,7 @@ final class ActiveTask implements Participant {
     boolean processInput() {
         checkStore();
         supplements.pollAppend();
-        markerRepairs.forEach(LostMarkerRepair::advanceRound);
+        outputMarkers.advanceRepairs();
         if (growth.isSnapshotDue()) {
             repair.requestSnapshot();
         }

@@ -15,12 +15,14 @@ final class ProducerIdPublisher {
     private static final int MAX_ID_COUNT = 12;
 
     private final int partition;
+    private final UUID changelogId;
     private final OwnershipContext ownership;
     private CompletableFuture<?> append = CompletableFuture.completedFuture(null);
     private @Nullable UUID publishedSessionId;
 
-    ProducerIdPublisher(int partition, OwnershipContext ownership) {
+    ProducerIdPublisher(int partition, UUID changelogId, OwnershipContext ownership) {
         this.partition = partition;
+        this.changelogId = changelogId;
         this.ownership = ownership;
     }
 
@@ -31,11 +33,13 @@ final class ProducerIdPublisher {
         }
         publishedSessionId = session.getId();
         List<Long> ids = Stream.concat(
-                        ownership.control().getProducerIds(partition).stream(), session.listProducerIds().stream())
+                        ownership.control().getProducerIds(partition, changelogId).stream(),
+                        session.listProducerIds().stream())
                 .distinct()
                 .toList();
         append = ownership
                 .writer()
-                .append(new TaskProducers(partition, ids.subList(Math.max(0, ids.size() - MAX_ID_COUNT), ids.size())));
+                .append(new TaskProducers(
+                        partition, changelogId, ids.subList(Math.max(0, ids.size() - MAX_ID_COUNT), ids.size())));
     }
 }

@@ -7,6 +7,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
+import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.task.PhaseName;
@@ -14,6 +15,7 @@ import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -87,7 +89,7 @@ class LostCommitsTest extends RecoveryTestBase {
                 .append(new ProducerRecord<>(
                         environment.getTopics().getControl().topic(),
                         0,
-                        ControlCodec.encodeKey(new ControlRecord.TaskProducers(0, List.of())),
+                        ControlCodec.encodeKey(new ControlRecord.TaskProducers(0, new UUID(0, 0), List.of())),
                         null));
         environment.cluster().getGroupOffsets().clear();
         environment.cluster().forgetTransactionalIds();
@@ -157,6 +159,33 @@ class LostCommitsTest extends RecoveryTestBase {
         getOutput().deleteBefore(getOutput().getOffsets().end());
 
         assertHalts(GROUP_REASON);
+    }
+
+    /** Each cluster assigns producer IDs from 0. */
+    @Test
+    void producerIdOfTheFormerClusterIsNoEvidenceOnAMirror() {
+        var page = environment
+                .cluster()
+                .connect()
+                .readBatches(getOutput().getName(), getOutput().getOffsets().end() - 1);
+        assertThat(scheduler.runUntil(page::isDone, 1_000)).isTrue();
+        long formerProducerId = page.join().batches().get(0).producerId();
+        environment.cluster().setClusterId("mirror");
+        environment.cluster().forgetTransactionalIds();
+        recreateTopic(environment.getTopics().getChangelog());
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+        assertThat(countResultsOfOneMoreInput()).isOne();
+        stopWorker();
+
+        var foreign = environment.cluster().beginTransaction(formerProducerId);
+        foreign.append(new ProducerRecord<>(getOutput().getName().topic(), 0, null, null));
+        foreign.commit();
+
+        assertThat(predictHalt()).isNull();
+        assertThat(countResultsOfOneMoreInput()).isOne();
     }
 
     @Test

@@ -120,6 +120,55 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertOneResultPerInput();
     }
 
+    /** With several tasks, the output still has all records of the transaction's first task. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void transactionThatLostItsLastRecordGetsNoCommitMarker(int count) {
+        taskCount = count;
+        startWorkers(1, 0, taskCount, 10_000);
+        producer.stop();
+        runFor(2_000);
+        for (int index = 0; index < 20; index++) {
+            producer.appendToAll();
+        }
+        runFor(2_000);
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+        Runnable abortTransaction = getOutput().loseLastMarker();
+        getOutput().loseTail(getOutput().getOffsets().end() - 1);
+        long stableOffset = getOutput().getLastStableOffset();
+        assertThat(stableOffset).isLessThan(getOutput().getOffsets().end());
+        restartWorker();
+
+        runFor(MARKER_REPAIR_DURATION_MS);
+
+        assertThat(getOutput().getLastStableOffset()).as("stable offset").isEqualTo(stableOffset);
+        abortTransaction.run();
+        assertThat(listResults(0))
+                .last()
+                .isEqualTo(listInputs(0).get(listInputs(0).size() - 1));
+    }
+
+    @Test
+    void lostMarkerOfASharedOutputIsRestoredWhileItsTaskIsHalted() {
+        taskCount = 3;
+        stopWorkerAfterCommit();
+        getOutput().loseLastMarker();
+        var writer = new ControlWriter(
+                environment.cluster().connect(), environment.getTopics().getControl());
+        for (int task = 0; task < 2; task++) {
+            var halt = writer.append(new ControlRecord.Halt(task, "another finding"));
+            assertThat(scheduler.runUntil(halt::isDone, 1_000)).isTrue();
+        }
+        restartWorker();
+
+        runFor(MARKER_REPAIR_DURATION_MS);
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
+        assertThat(listResults(2)).isEqualTo(listInputs(2));
+    }
+
     @Test
     void lostAbortMarkerOfAnOutputIsNotReplacedByACommitMarker() {
         stopWorkerAfterCommit();

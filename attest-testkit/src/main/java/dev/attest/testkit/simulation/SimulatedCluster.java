@@ -153,7 +153,12 @@ public final class SimulatedCluster {
 
     /** Begins a transaction of a producer outside the application. It never times out. */
     public SimulatedTransaction beginTransaction() {
-        return new SimulatedTransaction(this, null, allocateProducerId(), 0);
+        return beginTransaction(allocateProducerId());
+    }
+
+    /** Like {@link #beginTransaction()}, for a producer that has {@code producerId}. */
+    public SimulatedTransaction beginTransaction(long producerId) {
+        return new SimulatedTransaction(this, null, producerId, 0);
     }
 
     /** Describes those of {@code names} that exist. */
