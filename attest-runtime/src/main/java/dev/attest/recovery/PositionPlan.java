@@ -62,6 +62,7 @@ final class PositionPlan {
             checkImportOffset(input, target.offset(), keepsOffsets);
         } else if (isFormer) {
             requireRetainedImports(input);
+            requireRetainedStart(input, position);
         }
         boolean needsAlignment = isUncertain || (!isFormer && hasLostResults(input, position, target));
         TaskResults task = isFormer || needsAlignment ? findResults() : null;
@@ -103,6 +104,17 @@ final class PositionPlan {
             requireFirstUnread(input, target.offset());
         }
         progress = InputMoves.movePosition(progress, input, target, keepsOffsets, policy);
+    }
+
+    /** Offset 0 is marked as former even if the topic ID is only unknown, so the log start can have passed unread records. */
+    private void requireRetainedStart(TopicPartition input, InputPosition position) {
+        if (FormerPositions.getOriginalOffset(position) == 0 && !policy.maySkip() && !policy.mayRepeat()) {
+            long startOffset = InputProbe.getOffsets(log, input).start();
+            requireAcceptance(
+                    startOffset == 0,
+                    "its state has read no record of " + input + ", and Kafka has deleted those before offset "
+                            + startOffset + ". Pass --skip-results to continue without them");
+        }
     }
 
     /** A state from before the recreation of the import topic has none of its rows, and no result shows that. */
