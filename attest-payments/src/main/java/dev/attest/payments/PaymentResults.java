@@ -46,6 +46,17 @@ public final class PaymentResults {
                         Long.compare(Total.decode(stored).paymentCount(), Long.parseLong(matcher.group("count"))));
     }
 
+    /** Returns the unescaped payment ID of {@code result} if {@code values} has an import of its total, or else null. */
+    public static byte @Nullable [] findIdIfImported(
+            BiFunction<String, byte[], byte @Nullable []> values, byte[] merchant, byte[] result) {
+        String decision = new String(extractDecision(result), StandardCharsets.UTF_8);
+        byte[] value = (decision + ",\"amount_minor\":1}").getBytes(StandardCharsets.UTF_8);
+        return PaymentParser.parseValue(value, 0, value.length) instanceof ParsedValue.Payment payment
+                        && values.apply(Payments.IMPORTED_TOTALS.name(), payment.getTotalKey(merchant)) != null
+                ? payment.id
+                : null;
+    }
+
     /** Returns the status, the payment ID and the currency of {@code result}. A rejection has only its status, since it changes no state. */
     public static byte[] extractDecision(byte[] result) {
         String text = new String(result, StandardCharsets.ISO_8859_1);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     dev.attest.api.Handover#reportReplayedResult reports} it
  * @param valueExtractor returns the reported value of a result
  * @param countComparator shows whether a state includes an accepted result
+ * @param importedIdFinder gives the ID that shows it if an import can have lowered the count
  */
 public record ResultFormat(
         Set<String> storeNames,
@@ -31,7 +32,14 @@ public record ResultFormat(
         Function<byte[], @Nullable String> idParser,
         UnaryOperator<byte[]> decisionExtractor,
         UnaryOperator<byte[]> valueExtractor,
-        CountComparator countComparator) {
+        CountComparator countComparator,
+        ImportedIdFinder importedIdFinder) {
+    /** Identifies an accepted record whose count an import has contributed to. */
+    public interface ImportedIdFinder {
+        /** Returns the windowed set's member for {@code result}, or null unless {@code values} has an import of its count. */
+        byte @Nullable [] findId(BiFunction<String, byte[], byte @Nullable []> values, byte[] key, byte[] result);
+    }
+
     /** Compares a stored count of accepted records with the count that a result reports. */
     public interface CountComparator {
         /** Returns nothing unless {@code values}, by store name and key, has the count that {@code result} reports. */

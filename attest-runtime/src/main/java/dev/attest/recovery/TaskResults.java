@@ -8,6 +8,7 @@ import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputProgress;
 import dev.attest.store.engine.KeyValueReplay;
 import java.util.Arrays;
@@ -17,8 +18,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -135,7 +139,10 @@ record TaskResults(
         return new RecordSummary(record.offset(), Arrays.hashCode(record.key()), id, record.timestamp(), false);
     }
 
-    /** Returns whether the state at {@code last} has at least the count that the accepted {@code result} reports. */
+    /**
+     * Returns whether the state at {@code last} has at least the count that the accepted {@code result} reports, or has its
+     * ID and an import that can have lowered the count.
+     */
     boolean isCountedInState(DamagedLog log, CommitHeader last, RecordSummary result) {
         ResultFormat format = Objects.requireNonNull(findFormat(log));
         AtomicReference<@Nullable ConsumerRecord<byte[], byte[]>> found = new AtomicReference<>();
@@ -153,19 +160,37 @@ record TaskResults(
             return false;
         }
         AtomicInteger comparison = new AtomicInteger(-1);
+        AtomicReference<byte @Nullable []> importedId = new AtomicReference<>();
+        readStateCommits(log, last, commit -> {
+            BiFunction<String, byte[], byte @Nullable []> values =
+                    (store, key) -> KeyValueReplay.findWrittenValue(commit, store, key);
+            format.countComparator()
+                    .compareCount(values, record.key(), record.value())
+                    .ifPresent(comparison::set);
+            if (importedId.get() == null) {
+                importedId.set(format.importedIdFinder().findId(values, record.key(), record.value()));
+            }
+        });
+        AtomicBoolean isCounted = new AtomicBoolean(comparison.get() >= 0);
+        byte[] id = importedId.get();
+        if (!isCounted.get() && id != null) {
+            readStateCommits(
+                    log,
+                    last,
+                    commit ->
+                            isCounted.set(isCounted.get() || KeyValueReplay.hasWrittenPair(commit, record.key(), id)));
+        }
+        return isCounted.get();
+    }
+
+    private void readStateCommits(DamagedLog log, CommitHeader last, Consumer<CommittedRecord> action) {
         log.getSource()
                 .readCommits(
                         output.partition(),
                         last.rebuildStart().offset(),
                         0,
                         ChangelogSource.UnreadableRecords.SKIP,
-                        commit -> format.countComparator()
-                                .compareCount(
-                                        (store, key) -> KeyValueReplay.findWrittenValue(commit, store, key),
-                                        record.key(),
-                                        record.value())
-                                .ifPresent(comparison::set));
-        return comparison.get() >= 0;
+                        action);
     }
 
     /** Returns the input offset after that of the last result, or 0. */

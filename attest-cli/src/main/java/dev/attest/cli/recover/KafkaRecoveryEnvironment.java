@@ -184,7 +184,8 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
                 PaymentResults::parsePaymentId,
                 PaymentResults::extractDecision,
                 PaymentResults::extractTotal,
-                PaymentResults::compareCount);
+                PaymentResults::compareCount,
+                PaymentResults::findIdIfImported);
     }
 
     @Override

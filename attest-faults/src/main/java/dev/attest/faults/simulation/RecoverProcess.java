@@ -188,7 +188,8 @@ final class RecoverProcess implements RecoveryEnvironment {
                 PaymentResults::parsePaymentId,
                 PaymentResults::extractDecision,
                 PaymentResults::extractTotal,
-                PaymentResults::compareCount);
+                PaymentResults::compareCount,
+                PaymentResults::findIdIfImported);
     }
 
     @Override

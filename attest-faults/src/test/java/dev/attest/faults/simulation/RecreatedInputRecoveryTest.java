@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Total;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
@@ -191,6 +193,51 @@ class RecreatedInputRecoveryTest extends PaymentRecoveryTestBase {
             var results = output.readCommitted(0);
             output.deleteBefore(results.get(results.size() - 1).offset());
         }
+        failOverToMirror();
+        output.deleteBefore(output.getOffsets().end() - 1);
+        runAction(Repin::replaceIdentity);
+        runAction(keptDisk, RecoveryTestBase::reseedTask);
+        return catchThrowable(() -> runAction(
+                log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, 2L), false, ResultPolicy.EXACT)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"escaped\\n", "0f8fad5b-d9cb-469f-a165-70867728950e"})
+    void mirrorIsAcceptedAfterAnImportHasLoweredTheCount(String paymentId) {
+        importPaymentCount(50);
+        appendPayment(paymentId, 1);
+        assertThat(runWorker()).singleElement().asString().contains("\"payment_count\":51,");
+        importPaymentCount(40);
+        failOverToMirror();
+        runAction(Repin::replaceIdentity);
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        var offsets =
+                Map.of(input, environment.getPartition(input, 0).getOffsets().end(), getImportTopic(), 0L);
+
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, offsets, false, ResultPolicy.EXACT));
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(101);
+    }
+
+    @Test
+    void mirrorIsRefusedIfAStateWithAnImportedTotalLacksThePayment() {
+        importPaymentCount(50);
+        copyDisk();
+
+        assertThat(moveToMirrorAfterExpiredRestart(/* expiresBeforeMirroring= */ false))
+                .hasMessageContaining("a lower count than the result for offset 1");
+    }
+
+    private void importPaymentCount(long paymentCount) {
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal(MERCHANT, "EUR".getBytes(UTF_8), new Total(0, paymentCount));
+        appendImport(null, batch);
+        runWorker();
+    }
+
+    private void failOverToMirror() {
         environment.cluster().setClusterId("mirror");
         recreateTopic(environment.getTopics().getChangelog());
         recreateTopic(getImportTopic());
@@ -203,11 +250,6 @@ class RecreatedInputRecoveryTest extends PaymentRecoveryTestBase {
                             topic, 0, Math.max(0, record.timestamp()), record.key(), record.value())));
         }
         output = environment.getPartition(output.getName().topic(), 0);
-        output.deleteBefore(output.getOffsets().end() - 1);
-        runAction(Repin::replaceIdentity);
-        runAction(keptDisk, RecoveryTestBase::reseedTask);
-        return catchThrowable(() -> runAction(
-                log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, 2L), false, ResultPolicy.EXACT)));
     }
 
     @ParameterizedTest

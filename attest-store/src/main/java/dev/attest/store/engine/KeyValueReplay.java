@@ -8,10 +8,12 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StateReader;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.WindowedSetReader;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.io.LocalFileSystem;
 import dev.attest.store.kv.KeyValueTable;
+import dev.attest.store.set.WindowedSetFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,15 @@ public final class KeyValueReplay implements StateReader {
         KeyValueReplay replay = new KeyValueReplay();
         replay.apply(commit);
         return replay.state.getKeyValueStore(storeName).get(key);
+    }
+
+    /** Returns whether {@code commit} itself adds {@code member} of {@code key} to a windowed set. */
+    public static boolean hasWrittenPair(CommittedRecord commit, byte[] key, byte[] member) {
+        EncodedCommitRecord record = (EncodedCommitRecord) commit.record();
+        return record.getSections().stream()
+                .filter(section -> section.definition().kind() != StoreDefinition.Kind.KEY_VALUE)
+                .anyMatch(section -> WindowedSetFactory.hasPair(
+                        section.openReader(), record.getHeader().getVersion(), key, member));
     }
 
     /** Applies the child of the last applied commit; the first call accepts any commit. */

@@ -4,6 +4,7 @@ import dev.attest.store.FormatVersion;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.FileSystem;
+import dev.attest.store.table.SharedKeys;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.TableContext;
@@ -40,6 +41,22 @@ public final class WindowedSetFactory implements Table.Factory {
     /** Reads only what {@code section} shares with the later sections of {@code commit}. */
     public static void readSharedKeys(ByteReader section, TableCommit commit) {
         SectionCodec.readKeyHeader(section, SetState.readFrom(section, 0, commit.version()), commit.keys());
+    }
+
+    /** Returns whether {@code section} has an entry with the 64-bit hash of {@code key} and {@code member}. */
+    public static boolean hasPair(ByteReader section, FormatVersion version, byte[] key, byte[] member) {
+        PairHasher hasher = PairHasher.FULL;
+        byte[] packed = new byte[member.length];
+        int shape = Members.pack(member, packed, 0);
+        long hash = hasher.hashPair(hasher.hashKey(key, 0, key.length), shape, packed, 0);
+        EntryLog entries = new EntryLog(hasher);
+        SectionCodec.readEntries(section, SetState.readFrom(section, 0, version), entries, null, new SharedKeys());
+        boolean isFound = false;
+        for (int offset = 0; !isFound && offset < entries.getLength(); offset = entries.getNextOffset(offset)) {
+            isFound = entries.computeHash(offset) == hash;
+        }
+        entries.releaseArray();
+        return isFound;
     }
 
     @Override
