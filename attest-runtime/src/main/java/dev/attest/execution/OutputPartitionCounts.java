@@ -41,6 +41,11 @@ public final class OutputPartitionCounts {
                 : pinnedCount;
     }
 
+    /** Returns whether {@code topic} had {@code topicId} when the task with {@code progress} last wrote to it. */
+    public static boolean hasUsedTopic(InputProgress progress, String topic, UUID topicId) {
+        return progress.attributes().getOrDefault(ATTRIBUTE_PREFIX + topic, "").startsWith(topicId + ";");
+    }
+
     void saveAttributes(Map<String, String> attributes) {
         attributes.putAll(usedAttributes);
     }

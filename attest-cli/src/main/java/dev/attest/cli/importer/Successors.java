@@ -15,8 +15,8 @@ import dev.attest.recovery.HaltNote;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
-import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -185,13 +185,21 @@ public final class Successors {
     }
 
     /** Returns whether {@code other} has an output of {@code own}, and has taken over {@code input} at a higher offset. */
-    private static boolean isLaterWriter(InputProgress other, InputProgress own, String input) {
+    private boolean isLaterWriter(InputProgress other, InputProgress own, String input) {
         return HandoverState.fromProgress(other, input).endOffset()
                         > HandoverState.fromProgress(own, input).endOffset()
                 && Objects.equals(other.topicIds().get(input), own.topicIds().get(input))
-                && !Collections.disjoint(
-                        OutputPartitionCounts.parseCounts(other).keySet(),
-                        OutputPartitionCounts.parseCounts(own).keySet());
+                && OutputPartitionCounts.parseCounts(other).keySet().stream()
+                        .filter(OutputPartitionCounts.parseCounts(own)::containsKey)
+                        .anyMatch(output -> !isEarlierWriter(other, own, output));
+    }
+
+    /** Returns whether {@code own} has written to the current {@code output}, and {@code other} only to a deleted one. */
+    private boolean isEarlierWriter(InputProgress other, InputProgress own, String output) {
+        var current = log.describeTopics(List.of(output)).join().topics().get(output);
+        return current != null
+                && OutputPartitionCounts.hasUsedTopic(own, output, current.id())
+                && !OutputPartitionCounts.hasUsedTopic(other, output, current.id());
     }
 
     private ChangelogSource openChangelog(String id) {

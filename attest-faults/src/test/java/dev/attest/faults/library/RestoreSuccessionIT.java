@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -213,6 +215,34 @@ class RestoreSuccessionIT {
 
             assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
                     .contains("import the rows again");
+        }
+    }
+
+    @Test
+    void abandonedApplicationWithADeletedOutputIsNoSuccessor() {
+        try (var current = createApplication("current", "current");
+                var abandoned = createApplication("current.abandoned", "current")) {
+            current.sendPayment(0, "m", "a", 100);
+            current.sendPayment(0, "m", "b", 10);
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .alterConsumerGroupOffsets(
+                            "legacy", Map.of(new TopicPartition("current-input", 0), new OffsetAndMetadata(1)))
+                    .all());
+            abandoned.startWorker("--start-from-group=legacy", "--output=current-output");
+            assertThat(current.readResults(1)).hasSize(1);
+            abandoned.stopWorker();
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of("current-output")).all());
+            ClusterAdmin.createTopic(cluster.getAdmin(), "current-output", 1, Map.of());
+            current.startWorker();
+            assertThat(current.readResults(2)).hasSize(2);
+            current.stopWorker();
+
+            recreateControlTopic(current);
+
+            current.startWorker();
+            current.sendPayment(0, "m", "c", 1);
+            assertThat(current.readResults(3).get(2)).contains("\"total_minor\":111,");
         }
     }
 
