@@ -24,4 +24,4 @@ Nearly every mirrored output has deleted records, so a general refusal would mak
 
 **Test.** `mirrorIsRefusedIfTheRecreatedInputHasEarlierTimestamps`.
 
-**Cost.** Such a move reads the task's changelog once more. It needs `--results-match` if an import has lowered that merchant's count since that result.
+**Cost.** Such a move reads the task's changelog once more. An import can [lower the count](count-lowered-by-import.md).

@@ -31,6 +31,9 @@ import org.apache.kafka.common.errors.AuthorizationException;
  * of the exported input, or a copy such as a mirror, which has the records of the {@link InputFingerprint}s.
  */
 final class ExportedInput {
+    /** Precedes the backup's latest stream time in a property's name. With another partition count, the tasks get the earliest. */
+    static final String STREAM_TIME_PREFIX = "stream-time/";
+
     private final RestoreState restore;
     private final TaskReports tasks;
     private final InputOffsets input;
@@ -258,8 +261,12 @@ final class ExportedInput {
     }
 
     /** Refuses a record that {@link #describeEarlierRecord} finds. */
-    void requireLaterRecords(long[] startOffsets, long streamTimeMs) {
-        describeEarlierRecord(startOffsets, streamTimeMs).ifPresent(cause -> {
+    void requireLaterRecords(long[] startOffsets, long streamTimeMs) throws IOException, InterruptedException {
+        long latestTimeMs = tasks.readProperties().keySet().stream()
+                .filter(name -> name.startsWith(STREAM_TIME_PREFIX))
+                .mapToLong(name -> Long.parseLong(name.substring(STREAM_TIME_PREFIX.length())))
+                .reduce(streamTimeMs, Math::max);
+        describeEarlierRecord(startOffsets, latestTimeMs).ifPresent(cause -> {
             throw new ConfigurationException(cause
                     + ". If the topic is a copy of the exported input, pass --old-system-stopped, and --positions with a CSV"
                     + " file of each partition and its next_offset, the first payment there that the backup does not reflect."

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -101,7 +102,14 @@ final class Restore {
 
     /** Call it before the first row. */
     void sendPreamble() {
-        session.sendProperties(openingProperties);
+        Map<String, String> properties = new TreeMap<>(openingProperties);
+        if (!properties.isEmpty() && backup.partitionCount() != session.getPartitionCount()) {
+            backup.positions().stream()
+                    .mapToLong(SnapshotPosition::streamTimeMs)
+                    .max()
+                    .ifPresent(timeMs -> properties.put(ExportedInput.STREAM_TIME_PREFIX + timeMs, RestoreState.TRUE));
+        }
+        session.sendProperties(properties);
         long[] timesMs = backup.computeStreamTimes(session.getPartitionCount());
         for (int partition = 0; partition < timesMs.length; partition++) {
             ImportBatch batch = new ImportBatch();

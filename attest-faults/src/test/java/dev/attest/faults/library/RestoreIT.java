@@ -140,6 +140,26 @@ class RestoreIT {
     }
 
     @Test
+    void resizedCopyIsComparedWithTheLatestStreamTimeOfExportVersion1(@TempDir Path backup) throws IOException {
+        long laterMs = MigratingApplication.START_MS + 60_000;
+        Files.writeString(
+                backup.resolve("positions.csv"),
+                "partition,next_offset,stream_time_ms,topic_id\n0,2," + laterMs + ",cG7D2RFsQ9-w7UvEg_e5sQ\n1,1,"
+                        + MigratingApplication.START_MS + ",cG7D2RFsQ9-w7UvEg_e5sQ\n");
+        Path totals = Files.writeString(
+                backup.resolve("totals-00000.csv"),
+                "merchant_id,currency,total_minor,payment_count,partition,partition_count,export_version\nm,EUR,110,2,0,2,1\n");
+        try (var target = new MigratingApplication(cluster, directory, "resized.copy", "resized.copy", 1)) {
+            target.startWorker("--await-cutover");
+            target.sendRecords(List.of(target.createPayment(0, "m", "first", 100, MigratingApplication.START_MS + 1)));
+            target.importFiles(List.of(totals), "--partitioner=murmur2").requireExitCode(0);
+
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("stream time of " + laterMs, "processed twice");
+        }
+    }
+
+    @Test
     void backupOfExportVersion1NeedsAWindowThatHoldsItsIds(@TempDir Path backup) throws IOException {
         Files.writeString(backup.resolve("positions.csv"), "partition,next_offset,stream_time_ms\n0,2,1701000000000\n");
         Path ids = Files.writeString(

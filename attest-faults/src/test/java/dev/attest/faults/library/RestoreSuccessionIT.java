@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -246,11 +247,33 @@ class RestoreSuccessionIT {
         }
     }
 
-    private static void recreateControlTopic(MigratingApplication application) {
+    @Test
+    void laterResultHaltsNoTaskThatHasReadItsWholeInput() {
+        try (var application = new MigratingApplication(cluster, directory, "partial", "partial", 2)) {
+            application.startWorker();
+            application.sendPayment(0, "m", "a", 100);
+            application.sendPayment(1, "n", "a", 100);
+            assertThat(application.readResults(2)).hasSize(2);
+            application.stopWorker();
+            application.sendPayment(0, "m", "b", 10);
+            application.sendRecords(List.of(new ProducerRecord<>(
+                    "partial-output",
+                    0,
+                    "m",
+                    "{\"status\":\"accepted\",\"payment_id\":\"b\",\"currency\":\"EUR\",\"total_minor\":110,"
+                            + "\"payment_count\":2,\"partition\":0,\"offset\":1}")));
+
+            assertThat(recreateControlTopic(application))
+                    .contains("task 0: the output has")
+                    .doesNotContain("task 1");
+        }
+    }
+
+    private static String recreateControlTopic(MigratingApplication application) {
         String topic = application.getJob().getApplicationId() + "-control";
         ClusterAdmin.getResult(cluster.getAdmin().deleteTopics(List.of(topic)).all());
         ClusterAdmin.createTopic(cluster.getAdmin(), topic, 1, Map.of("cleanup.policy", "compact"));
-        application.runRecover("repin");
+        return application.getJob().runCommand("recover", "repin").requireExitCode(0);
     }
 
     private static void resetApplication(MigratingApplication application) {
