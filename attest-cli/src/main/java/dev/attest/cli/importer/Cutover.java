@@ -138,11 +138,26 @@ final class Cutover {
     private void finishHandover(long[] offsets, ReplayCheck replay) throws InterruptedException {
         long[] replayEnds = fetchReplayEnds(offsets);
         boolean hasLag = replay.measureLag(fetchReplayedOffsets(), replayEnds) > 0;
+        String topicId = input.description().topicId().toString();
+        boolean recordsReplayEnds = hasLag && tasks.readMetadata().hasLevel3();
+        List<SnapshotPosition> recorded = recordsReplayEnds ? listPendingPositions() : List.of();
+        for (SnapshotPosition position : recorded) {
+            int task = position.partition();
+            session.sendProperties(RestoreState.createReplayEnd(topicId, task, replayEnds[task]));
+        }
+        // The properties are in other partitions than their tasks' handovers, and must be durable first.
+        session.flushBatches();
         sendHandover(offsets, /* isFinal= */ true);
         session.waitForAllTasks();
         if (hasLag) {
             waitForOffsets(replayEnds, replay);
         }
+        for (SnapshotPosition position : positions) {
+            if (recorded.contains(position) || restore.getReplayEnd(topicId, position.partition()) > 0) {
+                session.sendProperties(RestoreState.createReplayEnd(topicId, position.partition(), 0));
+            }
+        }
+        session.waitForAllTasks();
     }
 
     /** Returns an upper bound of the old system's offsets. Its results can have expired, and a mirror of them can lag. */

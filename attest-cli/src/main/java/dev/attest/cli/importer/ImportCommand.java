@@ -8,7 +8,9 @@ import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
+import dev.attest.log.OffsetRange;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,8 +30,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -312,10 +316,14 @@ public final class ImportCommand implements Callable<Integer> {
             isResumed |= resumePoint.readRowCount() > 0;
         }
         long[] startOffsets = session.runImport(importId, () -> {
-            List<HandoverState> currentHandovers = tasks.readProgress().stream()
+            List<InputProgress> commits = tasks.readProgress();
+            List<HandoverState> currentHandovers = commits.stream()
                     .map(progress -> HandoverState.fromProgress(progress, inputTopic))
                     .toList();
             requireNoReplay(currentHandovers);
+            if (currentHandovers.stream().anyMatch(handover -> handover.startOffset() >= 0)) {
+                requireFinishedReplay(tasks, new InputOffsets(topic.admin(), input), commits);
+            }
             boolean isCutoverPending = currentHandovers.contains(HandoverState.HELD);
             if (!isHeld && !hasEarlyReceipts) {
                 sendUnfinishedReceipts(tasks, checksums, importId, isCutoverPending);
@@ -406,6 +414,36 @@ public final class ImportCommand implements Callable<Integer> {
                 throw new ConfigurationException(
                         "A cut-over has begun to replay payments. Finish it with 'attest cutover'"
                                 + " and its first positions, or import these files into a new application");
+            }
+        }
+    }
+
+    /** A replay can continue after the takeover. Rows have priority, so they would turn its accepted payments into duplicates. */
+    private void requireFinishedReplay(TaskReports tasks, InputOffsets input, List<InputProgress> commits)
+            throws IOException, InterruptedException {
+        RestoreState state = new RestoreState(tasks.readProperties());
+        String topicId = input.description().topicId().toString();
+        for (TopicPartition partition : input.listPartitions()) {
+            int task = partition.partition();
+            long startOffset =
+                    HandoverState.fromProgress(commits.get(task), inputTopic).startOffset();
+            InputPosition position = commits.get(task).positions().get(inputTopic);
+            long offset = position == null ? startOffset : position.offset();
+            long endOffset = state.getReplayEnd(topicId, task);
+            if (startOffset < 0 || offset >= endOffset) {
+                continue;
+            }
+            // A task need not pass markers and aborted records, and the log can have been truncated at either end.
+            OffsetRange unread = new OffsetRange(
+                    Math.max(offset, input.fetchOffsets(OffsetSpec.earliest())[task]),
+                    Math.min(endOffset, input.fetchOffsets(OffsetSpec.latest())[task]));
+            try (RangeReader reader = new RangeReader(connection)) {
+                if (reader.hasRecord(partition, unread, record -> true)) {
+                    throw new ConfigurationException("Task " + task + " is at offset " + offset
+                            + " of a cut-over's replay, which ends at offset " + endOffset
+                            + ", so these rows would overtake payments. Repeat 'attest cutover' with its first positions,"
+                            + " and import these files once it has exited with 0");
+                }
             }
         }
     }

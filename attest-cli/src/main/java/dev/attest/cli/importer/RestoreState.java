@@ -31,6 +31,7 @@ final class RestoreState {
     private static final String SOURCE_PREFIX = "source/";
     private static final String FILE_PREFIX = "file/";
     private static final String PARTITIONER_PREFIX = "partitioner/";
+    private static final String REPLAY_END_PREFIX = "replay-end/";
     private static final int MAX_LISTED_COUNT = 5;
 
     /**
@@ -120,6 +121,20 @@ final class RestoreState {
 
     private static String formatSourceName(String inputTopicId, String output) {
         return SOURCE_PREFIX + inputTopicId + "/" + output.split("/", -1)[0];
+    }
+
+    /** Returns the property that refuses imports while a task is below {@code endOffset}. An offset of 0 refuses none. */
+    static Map<String, String> createReplayEnd(String inputTopicId, int partition, long endOffset) {
+        return Map.of(formatReplayEndName(inputTopicId, partition), Long.toString(endOffset));
+    }
+
+    /** Returns the end of a replay whose completion no cut-over has seen, or 0. */
+    long getReplayEnd(String inputTopicId, int partition) {
+        return Long.parseLong(properties.getOrDefault(formatReplayEndName(inputTopicId, partition), "0"));
+    }
+
+    private static String formatReplayEndName(String inputTopicId, int partition) {
+        return REPLAY_END_PREFIX + inputTopicId + "/" + partition;
     }
 
     boolean hasBackup() {

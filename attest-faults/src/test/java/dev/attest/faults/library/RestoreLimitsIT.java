@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -332,27 +334,65 @@ class RestoreLimitsIT {
     }
 
     @Test
-    @KnownBug("The workers have committed all rows")
     void importAfterAKilledCutoverIsRefused() throws IOException {
+        // The quota makes a replay last for minutes, and small fetches keep each throttle time short.
+        Path smallFetches = Files.writeString(
+                directory.resolve("small-fetches.properties"), "consumer.max.partition.fetch.bytes=32768\n");
         try (var source = createApplication("lagging", "lagging");
-                var interrupted = createApplication("interrupted", "lagging")) {
-            interrupted.startWorker("--await-cutover");
-            ExportedState backup = restoreFirstPayment(source, interrupted);
+                var repeated = createApplication("interrupted", "lagging");
+                var unrepeated = createApplication("unrepeated", "lagging")) {
+            repeated.startWorker("--await-cutover", "--config=" + smallFetches);
+            unrepeated.startWorker("--await-cutover", "--config=" + smallFetches);
+            ExportedState backup = restoreFirstPayment(source, repeated);
+            unrepeated.importFiles(backup.listFiles("")).requireExitCode(0);
             source.stopWorker();
             source.sendRecords(Collections.nCopies(500_000, source.createPayment(0, "m", "first", 100, START_MS)));
-            List<String> command = interrupted.createCommand(
-                    "cutover", "--old-system-stopped", "--positions=" + backup.getPositionsFile());
-            TopicPartition output = new TopicPartition("interrupted-output", 0);
-            try (var cutover = cluster.startProcess("interrupted-cutover", command, Map.of())) {
-                await().atMost(MigratingApplication.TIMEOUT)
-                        .until(
-                                () -> ClusterAdmin.getResult(cluster.getAdmin()
-                                        .listOffsets(Map.of(output, OffsetSpec.latest()))
-                                        .partitionResult(output)),
-                                end -> end.offset() > 0);
-                cutover.kill();
+            // The replay ends with a transaction marker.
+            try (var producer = source.beginTransaction("lagging-producer")) {
+                var unused = producer.send(source.createPayment(0, "m", "last", 10, START_MS));
+                producer.commitTransaction();
             }
-            interrupted.importTotals("m,EUR,5000,5").requireExitCode(2);
+            List<Path> ids = List.of(Files.writeString(
+                    directory.resolve("replayed-ids.csv"),
+                    "merchant_id,payment_id,timestamp_ms\nm,last," + START_MS + "\n"));
+
+            setInputByteRate(repeated, 200_000.0);
+            killCutoverAfterTakeover(repeated, backup);
+            assertThat(repeated.importFiles(ids).requireExitCode(2)).contains("Repeat 'attest cutover'");
+            setInputByteRate(repeated, null);
+            repeated.cutOver(backup).requireExitCode(0);
+            repeated.importFiles(ids).requireExitCode(0);
+            assertThat(repeated.exportState().readRows("totals", "total_minor")).containsExactly(List.of("110"));
+
+            // A finished replay permits imports, although no command has seen its end.
+            setInputByteRate(unrepeated, 200_000.0);
+            killCutoverAfterTakeover(unrepeated, backup);
+            setInputByteRate(unrepeated, null);
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> fetchPublishedOffset("unrepeated", "lagging-input") >= 500_002);
+            unrepeated.importFiles(ids).requireExitCode(0);
+        }
+    }
+
+    /** Sets the quota of the worker's input readers, whose client IDs end with a counter. Null removes it. */
+    private static void setInputByteRate(MigratingApplication application, Double bytesPerSecond) {
+        String prefix = application.getJob().getApplicationId() + "-input-";
+        var limit = List.of(new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond));
+        var quotas = IntStream.range(0, 100)
+                .mapToObj(index ->
+                        new ClientQuotaAlteration(new ClientQuotaEntity(Map.of("client-id", prefix + index)), limit))
+                .toList();
+        ClusterAdmin.getResult(cluster.getAdmin().alterClientQuotas(quotas).all());
+    }
+
+    private static void killCutoverAfterTakeover(MigratingApplication application, ExportedState backup) {
+        List<String> command = application.createCommand(
+                "cutover", "--old-system-stopped", "--positions=" + backup.getPositionsFile());
+        String id = application.getJob().getApplicationId();
+        try (var cutover = cluster.startProcess(id + "-cutover", command, Map.of())) {
+            // Only the final handover lets the task pass the backup's offset.
+            await().atMost(MigratingApplication.TIMEOUT).until(() -> fetchPublishedOffset(id, "lagging-input") > 1);
+            cutover.kill();
         }
     }
 
