@@ -9,17 +9,19 @@ import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.faults.KnownBug;
 import dev.attest.log.Topics;
+import dev.attest.metrics.WorkerMetrics;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The only running worker has an added input, and two workers without it are absent. */
+/** A worker's metrics while its added input waits for two workers without it. */
 class PendingDefinitionTest {
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
     private static final Topic<String, String> ADDED = Topic.of("added", Serdes.String(), Serdes.String());
@@ -28,9 +30,8 @@ class PendingDefinitionTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
 
-    @Test
-    @KnownBug("stall in the worker's report")
-    void workerReportsTheStallOfAnUnplacedTask() {
+    @BeforeEach
+    void createTopics() {
         cluster.createTopics(
                 new Topics(
                         TestDriver.APPLICATION_ID,
@@ -39,17 +40,42 @@ class PendingDefinitionTest {
                         List.of()),
                 1,
                 1 << 20);
+    }
+
+    @Test
+    void workerReportsTheStallOfAnUnplacedTask() {
         runWorker(defineForwarding(), 0).kill();
         runWorker(defineForwarding(), 1).kill();
         cluster.append(new ProducerRecord<>(INPUT.name(), 0, 0L, "key".getBytes(UTF_8), "a".getBytes(UTF_8)));
 
-        var report = runWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)), 2)
-                .getStatus()
-                .report();
+        DriverWorker canary = runWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)), 2);
 
-        assertThat(report.stalledMs() >= 3_000 || report.copies().stream().anyMatch(copy -> copy.stall() != null))
-                .as("stall in the worker's report")
-                .isTrue();
+        assertThat(readStalledTaskCount(canary)).isEqualTo(1);
+        // A stall in the report would fail /ready, and so block a rolling deployment.
+        assertThat(canary.getStatus().report().stalledMs()).isLessThan(3_000);
+
+        DriverWorker returned = runWorker(defineForwarding(), 3);
+        assertThat(readStalledTaskCount(canary)).isZero();
+        assertThat(readStalledTaskCount(returned)).isZero();
+    }
+
+    @Test
+    void canaryBesideRunningWorkersReportsNoStall() {
+        List<DriverWorker> workers = List.of(
+                runWorker(defineForwarding(), 0),
+                runWorker(defineForwarding(), 1),
+                runWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)), 2));
+
+        assertThat(workers).map(PendingDefinitionTest::readStalledTaskCount).containsOnly(0.0);
+    }
+
+    private static double readStalledTaskCount(DriverWorker worker) {
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        new WorkerMetrics(registry).bindStatus(worker::getStatus);
+        return registry.get("attest.tasks.stalled")
+                .tag("cause", "UPGRADE_PENDING")
+                .gauge()
+                .value();
     }
 
     private static ApplicationBuilder defineForwarding() {

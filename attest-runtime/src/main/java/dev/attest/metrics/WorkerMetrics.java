@@ -109,11 +109,7 @@ public final class WorkerMetrics implements WorkerListener {
         registerTransferGauge("attest.transfer.received", TransferProgress::receivedBytes);
         registerTransferGauge("attest.transfer.verified", TransferProgress::verifiedBytes);
         for (Stall.Cause cause : Stall.Cause.values()) {
-            Gauge.builder(
-                            "attest.tasks.stalled",
-                            () -> streamStalls()
-                                    .filter(stall -> stall.cause() == cause)
-                                    .count())
+            Gauge.builder("attest.tasks.stalled", () -> countStalledTasks(cause, source))
                     .tag("cause", cause.name())
                     .register(registry);
         }
@@ -200,6 +196,13 @@ public final class WorkerMetrics implements WorkerListener {
 
     private Counter getRemovalCounter(FailurePolicy.Outcome outcome) {
         return registry.counter("attest.records.removed", "outcome", outcome.name());
+    }
+
+    private long countStalledTasks(Stall.Cause cause, Supplier<WorkerStatus> source) {
+        long copyCount = streamStalls().filter(stall -> stall.cause() == cause).count();
+        return cause == Stall.Cause.UPGRADE_PENDING
+                ? Math.max(copyCount, source.get().tasksAwaitingAgreementCount())
+                : copyCount;
     }
 
     private Stream<Stall> streamStalls() {

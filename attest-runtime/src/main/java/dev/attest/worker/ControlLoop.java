@@ -11,6 +11,7 @@ import dev.attest.control.LogMonitor;
 import dev.attest.control.RegistrationContext;
 import dev.attest.control.StageRemovalCheck;
 import dev.attest.control.UpgradeCoordinator;
+import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.membership.MembershipContext;
@@ -68,6 +69,7 @@ final class ControlLoop extends Loop {
     private volatile boolean isLeaving;
     private volatile boolean isClosing;
     private volatile boolean hasJoined;
+    private volatile int tasksAwaitingAgreementCount;
     private volatile @Nullable PlacementActor placement;
     private @Nullable PeerAgent peerAgent;
     private @Nullable CompletableFuture<?> exitAnnouncement;
@@ -172,7 +174,8 @@ final class ControlLoop extends Loop {
                         - taskLoops.stream().mapToLong(Loop::getNowMs).reduce(getNowMs(), Math::min),
                 createReport(isStopRequested),
                 current == null ? -1 : current.getUnprotectedTaskCount(),
-                context.log().getTraffic());
+                context.log().getTraffic(),
+                tasksAwaitingAgreementCount);
     }
 
     private WorkerReport createReport(boolean refusesTasks) {
@@ -248,6 +251,7 @@ final class ControlLoop extends Loop {
                 upgrades.poll(placement::listLiveWorkers);
             }
         }
+        tasksAwaitingAgreementCount = countTasksAwaitingAgreement();
         queries.poll();
         if (isLeaving) {
             advanceShutdown();
@@ -255,6 +259,18 @@ final class ControlLoop extends Loop {
             nextBalanceMs = getNowMs() + BALANCE_INTERVAL_MS;
             dispatcher.balanceLoops();
         }
+    }
+
+    /** These tasks have no owner that could report their stall. Only the coordinator knows the live workers. */
+    private int countTasksAwaitingAgreement() {
+        if (placement == null || isLeaving || !context.monitor().isAwaitingAgreement()) {
+            return 0;
+        }
+        var liveWorkers = placement.listLiveWorkers();
+        boolean areAllAwaiting = liveWorkers != null
+                && !liveWorkers.isEmpty()
+                && liveWorkers.stream().allMatch(worker -> UpgradeStatus.isAwaitingAgreement(control, worker));
+        return areAllAwaiting ? context.monitor().getChangelog().getPartitionCount() : 0;
     }
 
     private PlacementActor joinApplication() {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param unresponsiveMs the longest time since one of its threads began or ended a step
  * @param tasksWithoutStandbyCount the application's tasks that lack a caught-up standby, or -1 unless it is the coordinator
  * @param traffic its requests to Kafka so far, by the role of the client
+ * @param tasksAwaitingAgreementCount the application's task count if it is the coordinator and no live worker can run
+ *     under the agreed definition, and else 0
  */
 public record WorkerStatus(
         WorkerId id,
@@ -22,4 +24,17 @@ public record WorkerStatus(
         long unresponsiveMs,
         WorkerReport report,
         int tasksWithoutStandbyCount,
-        Map<String, Traffic> traffic) {}
+        Map<String, Traffic> traffic,
+        int tasksAwaitingAgreementCount) {
+    /** Creates a status in which no task awaits an agreement. */
+    public WorkerStatus(
+            WorkerId id,
+            boolean hasJoined,
+            @Nullable String fault,
+            long unresponsiveMs,
+            WorkerReport report,
+            int tasksWithoutStandbyCount,
+            Map<String, Traffic> traffic) {
+        this(id, hasJoined, fault, unresponsiveMs, report, tasksWithoutStandbyCount, traffic, 0);
+    }
+}
