@@ -12,4 +12,4 @@
 
 **Cost.** If all other workers are down for that long, the canaries' change takes effect. A new coordinator starts the timeout again.
 
-**Not fixed.** A worker's own `attest_tasks_stalled` counts only its copies, so it omits an unplaced task. `PendingDefinitionTest` is the `@KnownBug` test. `/ready` stays 200 by design: a rolling deployment that waits for it would never reach a majority.
+**Worker metrics.** A worker's `attest_tasks_stalled` counted only its copies, so it omitted an unplaced task. The coordinator now counts all tasks as `UPGRADE_PENDING` while every live worker awaits the agreement (`PendingDefinitionTest`). `/ready` stays 200 by design: a rolling deployment that waits for it would never reach a majority.
