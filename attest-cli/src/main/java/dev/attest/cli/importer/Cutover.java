@@ -163,11 +163,8 @@ final class Cutover {
     /** Returns an upper bound of the old system's offsets. Its results can have expired, and a mirror of them can lag. */
     private long[] fetchReplayEnds(long[] finalOffsets) {
         boolean isNewInput = Arrays.stream(finalOffsets).allMatch(offset -> offset == 0);
-        boolean areOffsetsExact = restore.hasBackup()
-                ? isNewInput
-                        && !restore.mayReflectTopic(
-                                input.description().topicId().toString())
-                : options.groupId() != null || isNewInput;
+        // The new input of a restore can have copies of the payments since the backup.
+        boolean areOffsetsExact = !restore.hasBackup() && (options.groupId() != null || isNewInput);
         return areOffsetsExact ? finalOffsets : input.fetchOffsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     }
 
@@ -604,9 +601,9 @@ final class Cutover {
         long windowSeconds = tasks.readMetadata().getWindowSeconds();
         return restore.listTasks().stream()
                         .anyMatch(task -> task.windowSeconds() > 0 && task.windowSeconds() != windowSeconds)
-                || !ImportHistory.readHistory(reader, tasks.applicationId())
-                        .listImportedFiles()
-                        .isEmpty();
+                // The rows that a failed or killed run has sent remain imported.
+                || ImportHistory.readHistory(reader, tasks.applicationId()).listRuns().stream()
+                        .anyMatch(run -> !run.files().isEmpty());
     }
 
     private List<String> listPredecessorIds(Predecessors predecessors) {

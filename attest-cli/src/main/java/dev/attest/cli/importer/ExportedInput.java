@@ -194,7 +194,8 @@ final class ExportedInput {
                             + ". Application " + id + " has continued "
                             + (isMoved ? "in another topic" : "to offset " + position.offset())
                             + ", so the totals can lack payments. Export it again, and import that backup into a new"
-                            + " application. To omit those payments, or if the new input has them, pass "
+                            + " application. To omit those payments, if the new input has them, or if only aborted records"
+                            + " followed the backup, pass "
                             + Cutover.SKIP_RESULTS);
                 }
             });

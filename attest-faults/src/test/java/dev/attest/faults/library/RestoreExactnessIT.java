@@ -4,11 +4,13 @@ import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -189,6 +191,65 @@ class RestoreExactnessIT {
 
             assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
                     .contains(failed.toString());
+        }
+    }
+
+    @Test
+    void rowsOfAnAbandonedImportRequireAComparedReplay() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "confirmed", "confirmed", 1);
+                var target = new MigratingApplication(cluster, directory, "abandoned", "confirmed", 1)) {
+            target.startWorker("--await-cutover");
+            ExportedState backup = restoreFirstPayment(source, target);
+            source.sendPayment(0, "m", "second", 10);
+            assertThat(source.readResults(2).get(1)).contains("accepted");
+            source.stopWorker();
+            List<Path> ids = List.of(Files.writeString(
+                    directory.resolve("abandoned.csv"), ID_HEADER + "m,second," + START_MS + "\nm,a,yesterday\n"));
+            target.importFiles(ids).requireExitCode(2);
+            target.importFiles(ids, "--abandon").requireExitCode(0);
+
+            assertThat(target.cutOver(backup).requireExitCode(2)).contains("--accept-provisional-results");
+        }
+    }
+
+    @Test
+    void cutoverWaitsForPaymentsThatWereCopiedToANewInput() throws IOException {
+        int copyCount = 500_000;
+        try (var source = new MigratingApplication(cluster, directory, "former.input", "former.input", 1);
+                var target = new MigratingApplication(cluster, directory, "backlog", "backlog", 1)) {
+            target.startWorker("--await-cutover");
+            restoreFirstPayment(source, target);
+            source.stopWorker();
+            target.sendRecords(Collections.nCopies(copyCount, target.createPayment(0, "m", "second", 10, START_MS)));
+            target.runCommand("cutover", "--from-beginning", "--skip-results").requireExitCode(0);
+
+            assertThat(ClusterAdmin.getResult(cluster.getAdmin()
+                            .listConsumerGroupOffsets("backlog")
+                            .partitionsToOffsetAndMetadata()))
+                    .hasEntrySatisfying(
+                            new TopicPartition("backlog-input", 0),
+                            published -> assertThat(published.offset()).isEqualTo(copyCount));
+        }
+    }
+
+    @Test
+    @KnownBug("Application aborted has continued to offset")
+    void abortedRecordsOfADeletedInputDoNotOutdateTheBackup() throws IOException {
+        try (var source = new MigratingApplication(cluster, directory, "aborted", "aborted", 1);
+                var target = new MigratingApplication(cluster, directory, "current", "current", 1)) {
+            target.startWorker("--await-cutover");
+            restoreFirstPayment(source, target);
+            try (var producer = source.beginTransaction("aborted-producer")) {
+                var unused = producer.send(source.createPayment(0, "m", "second", 10, START_MS));
+                producer.flush();
+                producer.abortTransaction();
+            }
+            source.waitForPublishedOffset(3);
+            source.stopWorker();
+            ClusterAdmin.getResult(
+                    cluster.getAdmin().deleteTopics(List.of("aborted-input")).all());
+
+            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
         }
     }
 
