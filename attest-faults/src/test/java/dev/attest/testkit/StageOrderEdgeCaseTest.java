@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class StageOrderEdgeCaseTest {
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
     private static final Topic<String, String> UNUSED = Topic.managed("unused", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> COPY = Topic.managed("copy", Serdes.String(), Serdes.String());
 
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedCluster cluster = new SimulatedCluster(scheduler);
@@ -68,12 +69,59 @@ class StageOrderEdgeCaseTest {
         assertThat(results).hasSize(1).as("row of the earlier input").containsExactly("earlier");
     }
 
-    private void rollBackDuringTransactions(long filteredTimestampMs) {
-        ApplicationProgram staged = createProgram(createFilter().addRepartition(UNUSED, task -> record -> {}));
+    @Test
+    @KnownBug("results after the rollback")
+    void rollbackCompletesUnderContinuousLoadWithConstantTimestamps() {
+        int recordCount = rollBackWithConstantTimestamps();
+
+        assertThat(results).as("results after the rollback").hasSize(recordCount);
+    }
+
+    @Test
+    void drainWithPausedProducersCompletesTheRollbackWithEveryResult() {
+        int recordCount = rollBackWithConstantTimestamps();
+        var termination = startWorker(createTwoStageProgram(), 0).requestStop();
+        scheduler.runFor(60_000);
+        assertThat(termination).isCompleted();
+        cluster.append(createRecord("input", 0, "resumed", 1_000));
+        scheduler.runFor(20_000);
+
+        assertThat(results).hasSize(recordCount + 1).doesNotHaveDuplicates().endsWith("resumed");
+    }
+
+    /** Returns the number of input records. */
+    private int rollBackWithConstantTimestamps() {
+        DriverWorker lastWorker = startRollback(createTwoStageProgram());
+        var termination = lastWorker.requestStop();
+        int recordCount = 0;
+        for (; recordCount < 600 && !termination.isDone(); recordCount++) {
+            var transaction = cluster.beginTransaction();
+            transaction.append(createRecord("input", 0, "record " + recordCount, 1_000));
+            scheduler.runFor(100);
+            transaction.commit();
+        }
+        assertThat(termination).isCompleted();
+        lastWorker.kill();
+        scheduler.runFor(60_000);
+        return recordCount;
+    }
+
+    private ApplicationProgram createTwoStageProgram() {
+        return createProgram(createFilter(List.of(STAGE, COPY)).addRepartition(COPY, task -> record -> {}));
+    }
+
+    /** Returns the last worker that runs {@code staged}. */
+    private DriverWorker startRollback(ApplicationProgram staged) {
         cluster.createTopics(staged.getTopics(), 2, 1 << 20);
         startWorker(createProgram(createFilter()), 0).kill();
         DriverWorker lastWorker = startWorker(staged, 0);
         startWorker(createProgram(createFilter()), 1);
+        return lastWorker;
+    }
+
+    private void rollBackDuringTransactions(long filteredTimestampMs) {
+        DriverWorker lastWorker =
+                startRollback(createProgram(createFilter().addRepartition(UNUSED, task -> record -> {})));
         var openAtStop = cluster.beginTransaction();
         openAtStop.append(createRecord("input", 1, "second", 20_000));
         var termination = lastWorker.requestStop();
@@ -93,13 +141,17 @@ class StageOrderEdgeCaseTest {
     }
 
     private ApplicationBuilder createFilter() {
+        return createFilter(List.of(STAGE));
+    }
+
+    private ApplicationBuilder createFilter(List<Topic<String, String>> stages) {
         return Application.builder()
                 .addTimers(TimerSpec.of("timers", Serdes.String()), task -> (key, timeMs) -> {})
                 .addInput(createTopic("input"), InputMode.UNTIMED, task -> {
-                    var output = task.getOutput(STAGE);
+                    var outputs = stages.stream().map(task::getOutput).toList();
                     return record -> {
                         if (!record.requireValue().equals("filtered")) {
-                            output.emit("key", record.getValue());
+                            outputs.forEach(output -> output.emit("key", record.getValue()));
                         }
                     };
                 })

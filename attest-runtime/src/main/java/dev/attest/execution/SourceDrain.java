@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one task's part of the rounds of the {@link DrainLimit}, and stops its sources at that limit. */
 final class SourceDrain {
-    /** How long a round waits for records that producers write out of timestamp order. */
-    private static final long ROUND_DELAY_MS = 1_000;
-
     private final List<InputRunner<?, ?>> inputs;
     private final List<InputRunner<?, ?>> sources;
     private final SourceLimits limits;
@@ -40,7 +37,7 @@ final class SourceDrain {
         int currentRound = limit.joinRound();
         if (round != currentRound) {
             round = currentRound;
-            requestAtMs = round == 0 ? nowMs : nowMs + ROUND_DELAY_MS;
+            requestAtMs = nowMs + limit.getRoundDelayMs();
             endOffsets = null;
         }
         if (endOffsets == null && nowMs >= requestAtMs) {

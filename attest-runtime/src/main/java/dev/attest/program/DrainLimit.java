@@ -17,6 +17,12 @@ import org.apache.kafka.common.TopicPartition;
 public final class DrainLimit {
     private static final long NO_TIME = Long.MIN_VALUE;
 
+    /** How long a round waits for records that producers write out of timestamp order. */
+    private static final long ROUND_DELAY_MS = 1_000;
+
+    /** Each distinct timestamp lag takes one round, so a delay in every round would exceed the drain's timeout. */
+    private static final int MAX_DELAYED_ROUNDS = 3;
+
     private final Map<TopicPartition, Long> stopOffsets = new ConcurrentHashMap<>();
 
     /** A task that restarts repeats its admitted records, whatever the limit is by then. */
@@ -26,6 +32,7 @@ public final class DrainLimit {
     private long limitMs = Long.MAX_VALUE;
     private long maxAdmittedMs = NO_TIME;
     private int round;
+    private int lastResetRound;
     private boolean isStarted;
     private volatile int resetCount;
 
@@ -33,6 +40,11 @@ public final class DrainLimit {
     public synchronized int joinRound() {
         isStarted = true;
         return round;
+    }
+
+    /** Returns how long a task waits in the current round before it requests the end offsets of its sources. */
+    public synchronized long getRoundDelayMs() {
+        return round == 0 || round - lastResetRound > MAX_DELAYED_ROUNDS ? 0 : ROUND_DELAY_MS;
     }
 
     public synchronized void completeRound(int completedRound, int task, int taskCount) {
@@ -79,6 +91,7 @@ public final class DrainLimit {
     public synchronized void resetLimit() {
         stopOffsets.clear();
         startRound(Long.MAX_VALUE);
+        lastResetRound = round;
         resetCount++;
     }
 

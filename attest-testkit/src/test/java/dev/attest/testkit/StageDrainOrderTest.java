@@ -34,6 +34,7 @@ class StageDrainOrderTest {
     private static final Topic<String, String> OTHER = Fixtures.createTopic("other");
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
     private static final Topic<String, String> UNUSED = Topic.managed("unused", Serdes.String(), Serdes.String());
+    private static final List<String> SKEWED_TOPICS = List.of("skewed-0", "skewed-1", "skewed-2", "skewed-3");
     private static final int PARTITION =
             Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), Deployment.TASK_COUNT);
     private static final long DRAIN_TIMEOUT_MS = 15_000;
@@ -45,6 +46,10 @@ class StageDrainOrderTest {
             "input",
             "rows",
             "other",
+            "skewed-0",
+            "skewed-1",
+            "skewed-2",
+            "skewed-3",
             "output",
             STAGE.resolveName(TestDriver.APPLICATION_ID),
             UNUSED.resolveName(TestDriver.APPLICATION_ID));
@@ -86,6 +91,37 @@ class StageDrainOrderTest {
 
         assertThat(deployment.readValues("output", PARTITION)).hasSameSizeAs(expected);
         assertThat(durationMs).isLessThan(DRAIN_TIMEOUT_MS);
+    }
+
+    @Test
+    void sourcesWithManyDistinctLagsStopInOrderBeforeTheTimeout() {
+        long durationMs = rollBackUnderLoad(
+                builder -> {
+                    SKEWED_TOPICS.forEach(topic ->
+                            builder.addInput(Fixtures.createTopic(topic), InputMode.UNTIMED, task -> record -> {}));
+                    return builder.addInput(INPUT, InputMode.UNTIMED, Processors.forward(STAGE));
+                },
+                timeMs -> {
+                    // One transaction is always open, so every round admits a record until all sources have stopped.
+                    SimulatedTransaction transaction = deployment.cluster.beginTransaction();
+                    long skewMs = 0;
+                    for (String topic : SKEWED_TOPICS) {
+                        for (int partition = 0; partition < Deployment.TASK_COUNT; partition++) {
+                            skewMs += 20_000;
+                            transaction.append(
+                                    new ProducerRecord<>(topic, partition, timeMs + skewMs, null, new byte[0]));
+                        }
+                    }
+                    transaction.append(createRecord("input", timeMs + 5));
+                    deployment.scheduler.schedule(SEND_INTERVAL_MS, () -> {
+                        transaction.append(createRecord("rows", timeMs));
+                        transaction.commit();
+                    });
+                    expected.add(timeMs + " at " + (timeMs + 5));
+                });
+
+        assertThat(durationMs).isLessThan(DRAIN_TIMEOUT_MS);
+        assertThat(deployment.readValues("output", PARTITION)).isEqualTo(expected);
     }
 
     @Test
