@@ -8,7 +8,7 @@
 
 **Rejected.** One fixed timestamp never stops a lagging source. A second fixed set of offsets is no snapshot either.
 
-**Cost.** The drain takes one to several seconds longer. It can reach its timeout under a load with constant timestamps, a busy `PRIORITY` source, or a processor that raises timestamps. The rollback then needs a pause of the producers.
+**Cost.** The drain takes one to several seconds longer. It can reach its [timeout](drain-timeout.md) under a load with constant timestamps, a busy `PRIORITY` source, or a processor that raises timestamps. The rollback then needs a pause of the producers.
 
 **Tests.** `StageDrainOrderTest`, and `StageOrderEdgeCaseTest` for the open case.
 
