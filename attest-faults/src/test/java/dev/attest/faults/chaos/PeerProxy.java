@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,6 +25,7 @@ final class PeerProxy implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private volatile Fault fault;
     private ServerSocket listener;
+    private CompletableFuture<Void> acceptor;
 
     /** Makes the next worker of {@code job} advertise this proxy. */
     PeerProxy(PaymentsJob job) {
@@ -37,11 +39,13 @@ final class PeerProxy implements AutoCloseable {
         try {
             if (next == Fault.RESET || next == Fault.CLOSE) {
                 listener.close();
+                // The kernel accepts connections until the thread in accept has returned.
+                acceptor.exceptionally(failure -> null).join();
                 sockets.forEach(this::closeSocket);
             } else if (listener == null || listener.isClosed()) {
                 ServerSocket opened = new ServerSocket(port, 0, InetAddress.getLoopbackAddress());
                 listener = opened;
-                threads.execute(() -> acceptConnections(opened));
+                acceptor = CompletableFuture.runAsync(() -> acceptConnections(opened), threads);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

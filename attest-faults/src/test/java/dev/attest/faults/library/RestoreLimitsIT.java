@@ -357,7 +357,7 @@ class RestoreLimitsIT {
                     "merchant_id,payment_id,timestamp_ms\nm,last," + START_MS + "\n"));
 
             setInputByteRate(repeated, 200_000.0);
-            killCutoverAfterTakeover(repeated, backup);
+            killCutoverAfterTakeover(repeated, backup, "lagging-input");
             assertThat(repeated.importFiles(ids).requireExitCode(2)).contains("Repeat 'attest cutover'");
             setInputByteRate(repeated, null);
             repeated.cutOver(backup).requireExitCode(0);
@@ -366,11 +366,45 @@ class RestoreLimitsIT {
 
             // A finished replay permits imports, although no command has seen its end.
             setInputByteRate(unrepeated, 200_000.0);
-            killCutoverAfterTakeover(unrepeated, backup);
+            killCutoverAfterTakeover(unrepeated, backup, "lagging-input");
             setInputByteRate(unrepeated, null);
             await().atMost(MigratingApplication.TIMEOUT)
                     .until(() -> fetchPublishedOffset("unrepeated", "lagging-input") >= 500_002);
             unrepeated.importFiles(ids).requireExitCode(0);
+        }
+    }
+
+    @Test
+    @KnownBug("total after a longer window")
+    void longerWindowAfterAKilledCutoverChangesNoReplayedPayment() throws IOException {
+        Path smallFetches = Files.writeString(
+                directory.resolve("window-fetches.properties"), "consumer.max.partition.fetch.bytes=32768\n");
+        try (var source = createApplication("recurring", "recurring");
+                var target = createApplication("lengthened", "recurring")) {
+            long firstMs = System.currentTimeMillis() - Duration.ofDays(10).toMillis();
+            var first = source.createPayment(0, "m", "first", 100, firstMs);
+            source.startWorker();
+            target.startWorker("--await-cutover", "--config=" + smallFetches);
+            source.sendRecords(List.of(first));
+            assertThat(source.readResults(1)).hasSize(1);
+            ExportedState backup = source.exportState();
+            target.importFiles(backup.listFiles("")).requireExitCode(0);
+            source.stopWorker();
+            source.sendRecords(Collections.nCopies(500_000, first));
+            source.sendRecords(List.of(source.createPayment(
+                    0, "m", "first", 10, firstMs + Duration.ofDays(8).toMillis())));
+            setInputByteRate(target, 200_000.0);
+            killCutoverAfterTakeover(target, backup, "recurring-input");
+
+            target.stopWorker();
+            setInputByteRate(target, null);
+            target.startWorker("--window=30d");
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .until(() -> fetchPublishedOffset("lengthened", "recurring-input") >= 500_002);
+
+            assertThat(target.exportState().readRows("totals", "total_minor"))
+                    .as("total after a longer window")
+                    .containsExactly(List.of("110"));
         }
     }
 
@@ -385,13 +419,14 @@ class RestoreLimitsIT {
         ClusterAdmin.getResult(cluster.getAdmin().alterClientQuotas(quotas).all());
     }
 
-    private static void killCutoverAfterTakeover(MigratingApplication application, ExportedState backup) {
+    private static void killCutoverAfterTakeover(
+            MigratingApplication application, ExportedState backup, String inputTopic) {
         List<String> command = application.createCommand(
                 "cutover", "--old-system-stopped", "--positions=" + backup.getPositionsFile());
         String id = application.getJob().getApplicationId();
         try (var cutover = cluster.startProcess(id + "-cutover", command, Map.of())) {
             // Only the final handover lets the task pass the backup's offset.
-            await().atMost(MigratingApplication.TIMEOUT).until(() -> fetchPublishedOffset(id, "lagging-input") > 1);
+            await().atMost(MigratingApplication.TIMEOUT).until(() -> fetchPublishedOffset(id, inputTopic) > 1);
             cutover.kill();
         }
     }
