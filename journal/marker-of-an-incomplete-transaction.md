@@ -15,3 +15,5 @@
 ## Still open
 
 With Kafka 4.3 or later, `MarkerRepair` writes the marker first, from the coordinator's outcome alone (`SkippedMarkerIT#transactionThatLostItsLastBatchGetsNoCommitMarker`, `@KnownBug`). No fix was attempted. Requiring the same proof would block intact partitions whose [skipped marker](skipped-markers.md) is of a transaction without an index. A check only where an index exists is left to try.
+
+On Kafka 4.2.2, an independent model tester left the worker running. It logged the error, and its producer's next commit marker then committed the remaining part: 2,449 of 30,012 results were missing, without a halt. That case has no test of its own.

@@ -4,8 +4,8 @@ An independent tester of the recovery commands lost one task's changelog tail an
 
 **Cause.** `LaterResults` marked every task with a commit as diverged.
 
-**Fix.** It omits a task whose positions are at the end of each current input. No result can be later than that state.
+**Failed attempt, undone.** It omitted a task whose positions are at the end of each current input. Another independent model tester showed that this also holds for a task whose input has lost its tail too. With a shared output and an empty disk, that task wrote a total of 3 instead of 8.
 
-**Test.** `RestoreSuccessionIT#laterResultHaltsNoTaskThatHasReadItsWholeInput`.
+**Test.** `RestoreSuccessionIT#laterResultHaltsNoTaskThatHasReadItsWholeInput`, marked `@KnownBug`.
 
-**Cost.** A task with unread input and no retained result still needs `--results-match`, because the results of that input can have expired.
+**Still open.** An undamaged task without a retained result needs `--results-match`.

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param progressByTask the progress of each task's last commit
  */
 record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> progressByTask) {
-    /** If there is such a result, halts every task that can have one, so that the resume compares it with its results. */
+    /** If there is such a result, halts every task with a commit, so that the resume compares it with its results. */
     static void haltTasks(DamagedLog log) {
         ResultFormat format = log.getEnvironment().getResultFormat();
         Set<String> storeNames = ControlRestoration.streamCommittedStores(log)
@@ -48,8 +48,7 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
         String reason =
                 "the output has results for input that the changelog lacks. Reseed the task from each disk, then resume it";
         for (int partition = 0; partition < progressByTask.size(); partition++) {
-            InputProgress progress = progressByTask.get(partition);
-            if (!progress.equals(InputProgress.INITIAL) && !hasReadAllInput(log, format, partition, progress)) {
+            if (!progressByTask.get(partition).equals(InputProgress.INITIAL)) {
                 ControlRecord halt = HaltNote.addNotes(
                         Objects.requireNonNullElse(
                                 log.getControl().getTask(partition).halt(), new ControlRecord.Halt(partition, reason)),
@@ -59,20 +58,6 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
                         () -> log.readBack(log.getControlWriter().append(halt)));
             }
         }
-    }
-
-    /** Returns whether the task is at the end of each current input, so that no result can be later than its state. */
-    private static boolean hasReadAllInput(DamagedLog log, ResultFormat format, int task, InputProgress progress) {
-        String importTopic = format.auxiliaryInput().resolveName(log.getTopics().applicationId());
-        Set<String> topics = progress.positions().keySet();
-        return !Set.of(importTopic).containsAll(topics)
-                && progress.positions().entrySet().stream()
-                        .allMatch(entry -> task < log.getPartitionCount(entry.getKey())
-                                && log.getTopicId(entry.getKey())
-                                        .equals(progress.topicIds().get(entry.getKey()))
-                                && entry.getValue().offset()
-                                        == InputProbe.getOffsets(log, new TopicPartition(entry.getKey(), task))
-                                                .end());
     }
 
     private boolean hasLaterResult() {
