@@ -158,7 +158,7 @@ public final class UpgradeCoordinator {
         Agreement agreement = control.getAgreement();
         boolean isAgreed =
                 agreement != null && agreement.getRecordedDefinition().equals(own);
-        if (control.getFeatureLevel() == FeatureLevel.LATEST) {
+        if (control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
             members.stream()
                     .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS)
                             && (isAgreed ? !hasLongerWindow(member) : own.equals(member.definition())))

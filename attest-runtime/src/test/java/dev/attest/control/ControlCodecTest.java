@@ -102,8 +102,8 @@ class ControlCodecTest {
                 .hasMessageContaining("unknown type 31");
         assertThatThrownBy(() -> decodeLevel(2, TaggedFields.Tag.createRequired(9)))
                 .hasMessageContaining("required tag 9");
-        assertThatThrownBy(() -> decodeLevel(4, TaggedFields.Tag.createOptional(9)))
-                .hasMessageContaining("feature level 4");
+        assertThatThrownBy(() -> decodeLevel(5, TaggedFields.Tag.createOptional(9)))
+                .hasMessageContaining("feature level 5");
     }
 
     private static ControlRecord decodeLevel(int number, TaggedFields.Tag tag) {

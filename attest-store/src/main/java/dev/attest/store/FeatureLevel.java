@@ -8,10 +8,13 @@ public enum FeatureLevel {
     LEVEL_2(2),
 
     /** Format version 2, with records and attributes that a worker of level 2 would ignore. No such worker runs a task. */
-    LEVEL_3(3);
+    LEVEL_3(3),
+
+    /** Format version 2, with records and fields that a worker of level 3 would ignore or reject. */
+    LEVEL_4(4);
 
     /** The highest level that this release supports. */
-    public static final FeatureLevel LATEST = LEVEL_3;
+    public static final FeatureLevel LATEST = LEVEL_4;
 
     private final int number;
 

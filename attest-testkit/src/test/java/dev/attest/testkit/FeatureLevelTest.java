@@ -2,7 +2,7 @@ package dev.attest.testkit;
 
 import static dev.attest.store.FeatureLevel.LEVEL_1;
 import static dev.attest.store.FeatureLevel.LEVEL_2;
-import static dev.attest.store.FeatureLevel.LEVEL_3;
+import static dev.attest.store.FeatureLevel.LEVEL_4;
 import static dev.attest.testkit.DeploymentTest.defineDeduplication;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,12 +30,12 @@ class FeatureLevelTest {
     private final Deployment deployment = new Deployment(1, "input", "output");
 
     @Test
-    void newApplicationStartsAtLevel3WhichNoLaterRecordLowers() {
+    void newApplicationStartsAtLevel4WhichNoLaterRecordLowers() {
         deployment.deploy(SHORT_WINDOW, 0);
-        assertLevel(LEVEL_3);
+        assertLevel(LEVEL_4);
         appendRecord(new ControlRecord.Level(LEVEL_1));
         appendRecord(new ControlRecord.LevelHold());
-        assertLevel(LEVEL_3);
+        assertLevel(LEVEL_4);
     }
 
     @Test
@@ -48,9 +48,9 @@ class FeatureLevelTest {
         assertLevel(LEVEL_1);
         assertThat(deployment.countRunningTasks(0)).isEqualTo(Deployment.TASK_COUNT);
         assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
-                .containsExactly("Feature level 3 waits for [abcdef01]");
+                .containsExactly("Feature level 4 waits for [abcdef01]");
         appendTombstone(ControlRecord.Member.createVersion1(VERSION_1_WORKER));
-        assertLevel(LEVEL_3);
+        assertLevel(LEVEL_4);
     }
 
     @Test
@@ -58,7 +58,7 @@ class FeatureLevelTest {
         deployment.deploy(SHORT_WINDOW, 0);
         var placement = deployment.readControl().getTask(0).placement();
         startVersion1Worker(SHORT_WINDOW);
-        assertLevel(LEVEL_3);
+        assertLevel(LEVEL_4);
         assertThat(deployment.readControl().getTask(0).placement()).isEqualTo(placement);
     }
 
@@ -71,7 +71,7 @@ class FeatureLevelTest {
         appendTombstone(new ControlRecord.LevelHold());
         assertLevel(LEVEL_2);
         appendTombstone(level2Worker);
-        assertLevel(LEVEL_3);
+        assertLevel(LEVEL_4);
     }
 
     @Test
@@ -80,7 +80,7 @@ class FeatureLevelTest {
         deployment.deploy(SHORT_WINDOW, 0, 1);
         assertLevel(LEVEL_1);
         appendTombstone(new ControlRecord.LevelHold());
-        assertLevel(LEVEL_3);
+        assertLevel(LEVEL_4);
     }
 
     @Test

@@ -11,6 +11,6 @@ class Level2RollingUpgradeIT extends RollingUpgradeIT {
 
     @Override
     String getRefusalPattern() {
-        return "(feature level 3 is unknown|identity is not registered yet)";
+        return "(feature level 4 is unknown|identity is not registered yet)";
     }
 }

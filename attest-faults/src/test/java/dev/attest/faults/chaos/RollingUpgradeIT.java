@@ -85,7 +85,7 @@ class RollingUpgradeIT {
         checkAfterLoad(job);
         injectFaults(job, 0);
         injectFaults(job, 1);
-        assertThat(runUpgradeCommand(job, "hold")).contains(describeOldLevel(), "Feature level 3 waits for");
+        assertThat(runUpgradeCommand(job, "hold")).contains(describeOldLevel(), "Feature level 4 waits for");
         for (int index = 1; index < workers.size(); index++) {
             replaceWorker(index, Installation.getLauncher());
             checkAfterLoad(job);
@@ -120,7 +120,7 @@ class RollingUpgradeIT {
                         "absent, up to level " + getRelease().getFeatureLevel());
         runUpgradeCommand(job, "remove", "--absent");
         ClusterAdmin.waitUntil(
-                "feature level 3", () -> runUpgradeCommand(job, "show").contains("Feature level: 3"));
+                "feature level 4", () -> runUpgradeCommand(job, "show").contains("Feature level: 4"));
         job.checkResults();
 
         int logLength = oldWorker.readLog().length();
