@@ -104,7 +104,7 @@ public final class Simulation {
                 trace);
     }
 
-    private Simulation(
+    Simulation(
             long seed,
             Function<Scheduler, Scenario> drawScenario,
             BiFunction<Scheduler, Integer, Workload> drawWorkload,
@@ -158,6 +158,18 @@ public final class Simulation {
         return coverage;
     }
 
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    Fleet getFleet() {
+        return fleet;
+    }
+
+    Coverage getCoverage() {
+        return coverage;
+    }
+
     private void createTopics() {
         SimulatedCluster cluster = environment.cluster();
         Topics topics = environment.getTopics();
@@ -205,7 +217,7 @@ public final class Simulation {
         });
     }
 
-    private void runFaults(List<Fault> enabled, long durationMs) {
+    void runFaults(List<Fault> enabled, long durationMs) {
         faults.start(enabled);
         runFor(durationMs);
         faults.stop();
@@ -400,7 +412,7 @@ public final class Simulation {
         return IntStream.range(0, scenario.taskCount());
     }
 
-    private void await(String propertyName, long timeoutMs, BooleanSupplier condition) {
+    void await(String propertyName, long timeoutMs, BooleanSupplier condition) {
         long deadlineMs = scheduler.getMonotonicMs() + timeoutMs;
         while (!condition.getAsBoolean()) {
             if (scheduler.getMonotonicMs() > deadlineMs) {
@@ -421,7 +433,7 @@ public final class Simulation {
         recorder.throwIfViolated();
     }
 
-    private void runFor(long durationMs) {
+    void runFor(long durationMs) {
         long deadlineMs = scheduler.getMonotonicMs() + durationMs;
         long eventCount = 0;
         while (scheduler.runNextEvent(deadlineMs)) {
