@@ -30,9 +30,24 @@ public final class OutputIndexer {
         return createRecords(tasks, coordinatorEpoch, task -> true);
     }
 
-    /** Returns further indexes for the transaction, given the offset of its first record in each partition. */
+    /**
+     * Returns further indexes for the transaction, given the offset of its first record in each partition.
+     *
+     * @throws LogException if one of {@code firstOffsets} is below a task's {@link TaskOutputs#minOffsets}
+     */
     public List<ProducerRecord<byte[], byte[]>> createCorrections(
             List<TaskOutputs> tasks, int coordinatorEpoch, Map<TopicPartition, Long> firstOffsets) {
+        for (TaskOutputs task : tasks) {
+            task.minOffsets().forEach((partition, minOffset) -> {
+                long offset = firstOffsets.getOrDefault(partition, minOffset);
+                if (offset < minOffset) {
+                    throw new LogException(
+                            partition + " has lost acknowledged records: it appended at offset " + offset
+                                    + "; expected at least " + minOffset,
+                            null);
+                }
+            });
+        }
         Set<TopicPartition> corrected = new HashSet<>();
         firstOffsets.forEach((partition, offset) -> {
             long distance = offset - searchOffsets.getOrDefault(partition, 0L);

@@ -71,6 +71,11 @@ public interface TransactionWriter extends AutoCloseable {
         return -1;
     }
 
+    /** Returns a lower bound of the leader epoch in which {@code partition} appended the last successful commit's records. */
+    default int getLastLeaderEpoch(TopicPartition partition) {
+        return -1;
+    }
+
     /** Returns the producer ID that the coordinator has assigned. Thread-safe. */
     long getProducerId();
 

@@ -1,14 +1,20 @@
 package dev.attest.protocol;
 
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.TaskStore;
+import dev.attest.store.Timeline;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Proof that every transaction of an earlier claim is decided, and that a reader sees each one that committed. */
 public final class PassedBarrier {
     private final ExclusiveClaim claim;
     private final long offset;
+    private final UUID nonce;
 
-    PassedBarrier(ExclusiveClaim claim, long offset) {
+    PassedBarrier(ExclusiveClaim claim, long offset, UUID nonce) {
+        this.nonce = nonce;
         this.claim = claim;
         this.offset = offset;
     }
@@ -20,6 +26,11 @@ public final class PassedBarrier {
     /** Returns the barrier's offset in the changelog. */
     public long getOffset() {
         return offset;
+    }
+
+    /** Returns the timeline of the commits after this barrier, which continue the state at {@code source}. */
+    public Timeline startTimeline(@Nullable CommitHeader source) {
+        return Timeline.startAfter(source, nonce.getMostSignificantBits() ^ nonce.getLeastSignificantBits());
     }
 
     /** Applies a commit that precedes the barrier to a stopped worker's store, for an operator. */

@@ -5,9 +5,13 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.log.LogDescription;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
+import dev.attest.store.Timeline;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.io.TaggedFields;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -24,6 +28,7 @@ public final class VerifiedState {
     private final LogDescription description;
     private final EvidenceWriter evidenceWriter;
     private final List<StoreDefinition> definitions;
+    private final TaggedFields timelineFields;
     private @Nullable WriteBuffer buffer;
 
     /**
@@ -56,6 +61,9 @@ public final class VerifiedState {
         evidence.checkResult();
         evidenceWriter = evidence.createWriter(barrier.getClaim());
         claim = barrier.getClaim();
+        timelineFields = InputProgress.INITIAL
+                .withField(Timeline.FIELD, barrier.startTimeline(last == null ? null : last.header()))
+                .fields();
         buffer = store.openWriteBuffer(definitions);
     }
 
@@ -65,6 +73,13 @@ public final class VerifiedState {
 
     public EvidenceWriter getEvidenceWriter() {
         return evidenceWriter;
+    }
+
+    /** Returns {@code progress} with this claim's {@link Timeline}, if {@code level} permits it. */
+    public InputProgress addTimeline(InputProgress progress, FeatureLevel level) {
+        return level.isAtLeast(FeatureLevel.LEVEL_4)
+                ? progress.withFields(progress.fields().withFields(timelineFields))
+                : progress;
     }
 
     public TaskStore getStore() {

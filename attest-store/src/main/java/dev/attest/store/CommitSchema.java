@@ -1,5 +1,6 @@
 package dev.attest.store;
 
+import dev.attest.store.io.TaggedFields;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -16,4 +17,5 @@ public record CommitSchema(
         List<String> topics,
         SortedMap<String, UUID> topicIds,
         SortedMap<String, String> attributes,
+        TaggedFields fields,
         List<StoreDefinition> stores) {}

@@ -161,6 +161,13 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
     }
 
     @Override
+    public int getLastLeaderEpoch(TopicPartition partition) {
+        var range =
+                Objects.requireNonNull(lastCommit).offsets().partitionOffsets().get(partition);
+        return range == null ? -1 : range.leaderEpoch();
+    }
+
+    @Override
     public long getProducerId() {
         return producerId;
     }

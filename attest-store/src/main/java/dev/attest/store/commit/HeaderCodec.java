@@ -86,7 +86,12 @@ public final class HeaderCodec {
                 claimOffset,
                 schema == null
                         ? progress
-                        : progress.withTopicIds(schema.topicIds()).withAttributes(schema.attributes()),
+                        : new InputProgress(
+                                progress.positions(),
+                                streamTimeMs,
+                                schema.topicIds(),
+                                schema.attributes(),
+                                schema.fields()),
                 new RebuildStart(sequence - rebuildAge, input.readVarLong()),
                 schema == null ? null : new CommitHeader.Extension(schema, schemaOffset, input.readLong()));
     }

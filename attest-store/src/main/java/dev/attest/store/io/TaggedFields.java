@@ -2,6 +2,7 @@ package dev.attest.store.io;
 
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -54,6 +55,30 @@ public final class TaggedFields {
     public @Nullable ByteReader findField(Tag tag) {
         byte[] value = valuesByCode.get(tag.encode());
         return value == null ? null : new ByteReader(value);
+    }
+
+    /** Returns these fields and those of {@code other}, which take precedence. */
+    public TaggedFields withFields(TaggedFields other) {
+        if (isEmpty()) {
+            return other;
+        }
+        SortedMap<Integer, byte[]> values = new TreeMap<>(valuesByCode);
+        values.putAll(other.valuesByCode);
+        return new TaggedFields(values);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof TaggedFields fields
+                && valuesByCode.keySet().equals(fields.valuesByCode.keySet())
+                && Arrays.deepEquals(
+                        valuesByCode.values().toArray(),
+                        fields.valuesByCode.values().toArray());
+    }
+
+    @Override
+    public int hashCode() {
+        return valuesByCode.keySet().hashCode();
     }
 
     public boolean isEmpty() {

@@ -176,7 +176,11 @@ final class BatchSender {
                     .add(new PartitionProduceData()
                             .setIndex(write.partition.partition())
                             .setRecords(write.getNextBatch().records()));
-            write.isInFlight = true;
+            write.markSent(connections
+                    .getMetadata()
+                    .currentLeader(write.partition)
+                    .epoch
+                    .orElse(-1));
             writes.put(new TopicIndex(topicId, write.partition.partition()), write);
         }
         long requestBytes = totalBytes;

@@ -21,6 +21,9 @@ final class PartitionWrite {
     final int recordCount;
     boolean isInFlight;
 
+    /** The metadata's leader epoch at the last request for the first batch. */
+    int leaderEpoch = -1;
+
     PartitionWrite(TopicPartition partition, List<BatchEncoder.Batch> batches) {
         this.partition = partition;
         BatchEncoder.Batch last = batches.get(batches.size() - 1);
@@ -31,6 +34,13 @@ final class PartitionWrite {
     /** Makes {@link #getOffset} also know the first record of {@code earlier}, which this write continues. */
     void inheritFirstOffset(PartitionWrite earlier) {
         offsetsBySequence.put(0, earlier.getOffset(0));
+    }
+
+    void markSent(int knownLeaderEpoch) {
+        isInFlight = true;
+        if (offsetsBySequence.isEmpty()) {
+            leaderEpoch = knownLeaderEpoch;
+        }
     }
 
     boolean isComplete() {

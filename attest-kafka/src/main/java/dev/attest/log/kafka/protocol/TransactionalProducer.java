@@ -47,8 +47,8 @@ public final class TransactionalProducer implements AutoCloseable {
             Map<TopicPartition, WrittenRange> partitionOffsets,
             Timings timings) {}
 
-    /** The offsets of a transaction's first and last record in one partition. */
-    public record WrittenRange(long firstOffset, long lastOffset) {}
+    /** The offsets of a transaction's first and last record in one partition, and a lower bound of their leader epoch. */
+    public record WrittenRange(long firstOffset, long lastOffset, int leaderEpoch) {}
 
     /**
      * At epoch 32,767 the coordinator replaces the producer ID. It then forgets the outcome that the repair of a marker
@@ -332,7 +332,9 @@ public final class TransactionalProducer implements AutoCloseable {
         Map<TopicPartition, WrittenRange> ranges = new HashMap<>(2 * writes.size());
         writes.forEach((partition, first) -> {
             PartitionWrite last = corrections.getOrDefault(partition, first);
-            ranges.put(partition, new WrittenRange(first.getOffset(0), last.getOffset(last.recordCount - 1)));
+            ranges.put(
+                    partition,
+                    new WrittenRange(first.getOffset(0), last.getOffset(last.recordCount - 1), first.leaderEpoch));
         });
         return ranges;
     }

@@ -1,0 +1,74 @@
+package dev.attest.store;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commits that one writer makes after one barrier. They never fork, so timelines order two states even after the
+ * changelog and the control topic are lost.
+ *
+ * @param id random
+ * @param ancestors the last commit that this one continues in each earlier timeline, newest first
+ */
+public record Timeline(long id, List<Point> ancestors) {
+    public static final CommitField<Timeline> FIELD = new CommitField<>(1, Timeline.class);
+
+    static final int MAX_ANCESTOR_COUNT = 16;
+
+    /** The commit with the number {@code sequence} in one timeline. */
+    public record Point(long timelineId, long sequence) {}
+
+    /** What one commit is to another. */
+    public enum Relation {
+        SAME,
+        ANCESTOR,
+        DESCENDANT,
+
+        /** Each has commits that the other lacks. */
+        UNRELATED,
+
+        /** A commit has no timeline, or the recorded ancestors of the two do not meet. */
+        UNKNOWN
+    }
+
+    /** Starts a timeline on the state at {@code source}, which is null for an empty state. */
+    public static Timeline startAfter(@Nullable CommitHeader source, long id) {
+        return new Timeline(
+                id,
+                source == null
+                        ? List.of()
+                        : streamLineage(source).limit(MAX_ANCESTOR_COUNT).toList());
+    }
+
+    /** Returns what {@code first} is to {@code second}. */
+    public static Relation compareCommits(CommitHeader first, CommitHeader second) {
+        if (first.hash().equals(second.hash())) {
+            return Relation.SAME;
+        } else if (isAncestor(first, second)) {
+            return Relation.ANCESTOR;
+        } else if (isAncestor(second, first)) {
+            return Relation.DESCENDANT;
+        }
+        List<Long> firstIds = streamLineage(first).map(Point::timelineId).toList();
+        return streamLineage(second).map(Point::timelineId).anyMatch(firstIds::contains)
+                ? Relation.UNRELATED
+                : Relation.UNKNOWN;
+    }
+
+    private static boolean isAncestor(CommitHeader ancestor, CommitHeader descendant) {
+        return streamLineage(ancestor)
+                .limit(1)
+                .anyMatch(own -> streamLineage(descendant)
+                        .anyMatch(
+                                point -> point.timelineId() == own.timelineId() && point.sequence() >= own.sequence()));
+    }
+
+    /** Gives the point of {@code commit} and then its ancestors, or nothing if it has no timeline. */
+    private static Stream<Point> streamLineage(CommitHeader commit) {
+        Timeline timeline = commit.progress().findField(FIELD);
+        return timeline == null
+                ? Stream.empty()
+                : Stream.concat(Stream.of(new Point(timeline.id(), commit.sequence())), timeline.ancestors().stream());
+    }
+}
