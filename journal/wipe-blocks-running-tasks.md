@@ -10,4 +10,4 @@ Found by an independent model tester: with an fsync of 150 ms, 30 returning dama
 
 **Tests.** `DiskIsolationTest#wipeSyncsNothingOnTheTaskThread` and `#nextOpenFinishesAnInterruptedWipe`.
 
-**Open.** An independent model tester of this fix measured 5.6 s with deletions of 150 ms (`#wipeDeletesNothingOnTheTaskThread`). Moving the manifest's deletion into the job was not tried: a store that closes first would then reopen a state that its copy has given up.
+**Second fix.** An independent model tester of this fix measured 5.6 s with deletions of 150 ms (`#wipeDeletesNothingOnTheTaskThread`). The job now deletes the manifest too. The objection had been that a store which closes first would reopen a state that its copy has given up. So only that close deletes the manifest on the task's thread. A crash before the job equals a crash before the verdict: the next open verifies the files again.

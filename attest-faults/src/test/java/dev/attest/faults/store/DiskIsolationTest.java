@@ -166,7 +166,6 @@ class DiskIsolationTest {
     }
 
     @Test
-    @KnownBug("deletions on the task's thread")
     void wipeDeletesNothingOnTheTaskThread() {
         SimulatedFileSystem fileSystem = PopulatedDisk.create(1).disk().mount();
         try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 2)) {

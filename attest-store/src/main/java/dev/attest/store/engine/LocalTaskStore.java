@@ -292,14 +292,14 @@ final class LocalTaskStore implements TaskStore {
     @Override
     public void wipe() {
         discardState();
-        directory.finishWipe();
+        directory.wipe();
         resetState();
     }
 
     @Override
     public void startWipe() {
         discardState();
-        wipeJob = new BackgroundJob(directory, 0, context -> directory.finishWipe());
+        wipeJob = new BackgroundJob(directory, 0, context -> directory.wipe());
         shared.jobs().submitJob(wipeJob, JobQueue.Priority.CHECKPOINT, 0);
     }
 
@@ -325,7 +325,6 @@ final class LocalTaskStore implements TaskStore {
             throw new IllegalStateException("the store is closed");
         }
         fail("the wipe has not finished");
-        directory.deleteManifest();
     }
 
     private void resetState() {
@@ -340,8 +339,17 @@ final class LocalTaskStore implements TaskStore {
     public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
+            boolean isWiping = wipeJob != null && !wipeJob.isDone();
             fail("the store is closed");
-            onClose.run();
+            try {
+                if (isWiping) {
+                    directory.deleteManifest();
+                }
+            } catch (StoreException e) {
+                // As after a crash before the wipe, the next open verifies the files again.
+            } finally {
+                onClose.run();
+            }
         }
     }
 

@@ -193,7 +193,7 @@ final class TaskDirectory {
         }
     }
 
-    /** Starts a wipe. The deletion is not durable before {@link #finishWipe}. */
+    /** The deletion is not durable before {@link #wipe} or the next open. */
     void deleteManifest() {
         // The damage can be that the directory was deleted.
         isCreated = false;
@@ -205,8 +205,9 @@ final class TaskDirectory {
         }
     }
 
-    /** Makes the deletion of the manifest durable, then deletes all files. */
-    void finishWipe() {
+    /** Deletes the manifest, makes that durable, and then deletes all files. */
+    void wipe() {
+        deleteManifest();
         deleteFilesExcept(List.of(), true);
         deleteOffer();
     }
