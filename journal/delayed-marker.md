@@ -27,3 +27,11 @@ partition it therefore halts the task, and after an output index in the changelo
 Between a commit record and its output index, it leaves that commit's results in a shared output missing
 (`delayedMarkerInsideACommitsRecordsLosesNoResult`).
 Finding it in a shared output would make the acquisition after every abort depend on all of that output's leaders.
+
+**Closing the limit.** Each check above reacts to a broker that has already joined. Kafka can keep it out: the controller refuses
+the registration of a broker that does not support the finalized `metadata.version`. Workers now require level 29, that of 4.2,
+at their start and at each check (`UnsafeClusterIT.metadataVersionThatAdmitsAnOlderBrokerIsRefused`). An upgraded worker on a
+cluster that was never finalized exits before it joins, so the running ones continue. The two simulated cases that needed such a
+broker were deleted, since no permitted cluster produces them.
+
+The check of API versions stays. A 4.1 broker with Kafka's internal test setting `unstable.feature.versions.enable` claims level 29.

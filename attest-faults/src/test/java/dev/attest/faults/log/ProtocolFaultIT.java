@@ -338,6 +338,29 @@ class ProtocolFaultIT {
         }
     }
 
+    @Test
+    void startWaitsForATopicThatOnlyTheControllerKnows() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real)) {
+            cluster.view = new VirtualCluster.View(0, List.of(0), cluster.view.ports());
+            cluster.unknownTopic = fixture.getOutput(0).topic();
+            AtomicInteger descriptionCount = new AtomicInteger();
+            cluster.treatments = api -> {
+                if (api == ApiKeys.DESCRIBE_CONFIGS && descriptionCount.incrementAndGet() == 25) {
+                    cluster.unknownTopic = "";
+                }
+                return VirtualCluster.Treatment.NONE;
+            };
+            fixture.settings.put(AttestConfig.BOOTSTRAP_SERVERS, "127.0.0.1:" + cluster.bootstrapPort);
+
+            Log log = fixture.openLog();
+
+            assertThat(fixture.waitFor(log.describeTopics(fixture.topics.listAll()))
+                            .topics())
+                    .containsKey(fixture.getOutput(0).topic());
+        }
+    }
+
     private static Log connectLog(KafkaFixture fixture, VirtualCluster cluster) {
         Map<String, Object> settings = new HashMap<>(fixture.settings);
         settings.put(AttestConfig.BOOTSTRAP_SERVERS, "127.0.0.1:" + cluster.bootstrapPort);

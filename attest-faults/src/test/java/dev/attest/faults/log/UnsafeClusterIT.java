@@ -104,6 +104,20 @@ class UnsafeClusterIT {
     }
 
     @Test
+    void metadataVersionThatAdmitsAnOlderBrokerIsRefused(@TempDir Path directory) {
+        try (LocalCluster single = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
+                KafkaFixture fixture = KafkaFixture.createWithTopics(single)) {
+            Log log = fixture.openLog();
+            FeatureUpdate levelOfKafka41 = new FeatureUpdate((short) 27, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
+            getResult(single.getAdmin()
+                    .updateFeatures(Map.of("metadata.version", levelOfKafka41))
+                    .all());
+            fixture.waitUntil(() -> !fixture.waitFor(log.findUnsafeSettings()).isEmpty());
+            assertRefused(fixture, log, "metadata.version is at level 27");
+        }
+    }
+
+    @Test
     void missingOrUnreplicatedTopicIsNamedAndNothingIsCreated() {
         try (KafkaFixture fixture = new KafkaFixture(cluster.getBootstrapServers())) {
             String input = fixture.getInput(0).topic();

@@ -72,6 +72,8 @@ final class VirtualCluster implements AutoCloseable {
     volatile boolean isTransactionLogOffline;
     /** The leader of every partition of the transaction log in metadata responses. */
     volatile int transactionLeaderId = NO_BROKER;
+    /** A new topic that metadata responses report as unknown. */
+    volatile String unknownTopic = "";
     /** The next response of each of these types has a wrong correlation ID. */
     final Set<ApiKeys> malformedApis = ConcurrentHashMap.newKeySet();
 

@@ -202,6 +202,11 @@ final class VirtualConnection {
                                 .setPort(view.ports().get(id)));
             }
             for (var topic : metadata.data().topics()) {
+                if (cluster.unknownTopic.equals(topic.name())) {
+                    topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code())
+                            .partitions()
+                            .clear();
+                }
                 topic.partitions()
                         .forEach(data -> data.setLeaderId(view.getLeader(data.partitionIndex()))
                                 .setLeaderEpoch(view.leaderEpoch()));

@@ -285,32 +285,6 @@ class TornTransactionTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("results after the delayed marker")
-    void delayedMarkerInASharedOutputRepeatsNoResult() {
-        taskCount = 2;
-        assertDelayedMarkerRepeatsNoResult();
-    }
-
-    /** The marker follows the commit record, and the writer fails before it appends the output index. */
-    @Test
-    @KnownBug("input offsets of the results of task")
-    void delayedMarkerInsideACommitsRecordsLosesNoResult() {
-        taskCount = 2;
-        startWorkers(1, 0, taskCount, 10_000);
-        producer.stop();
-        runFor(2_000);
-
-        environment.cluster().setOmittingOutputIndexes(true);
-        environment.cluster().getTransactionLog().deliverDelayedMarker(partition -> {
-            environment.cluster().setOmittingOutputIndexes(false);
-            return isChangelog(partition);
-        });
-        producer.appendToAll();
-
-        assertOneResultPerInput();
-    }
-
-    @Test
     void openTransactionBelowTheLogStartIsNoLostMarker() {
         startWorkers(1, 0, taskCount, 5_000);
         producer.stop();

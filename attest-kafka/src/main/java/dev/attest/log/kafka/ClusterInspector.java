@@ -45,8 +45,8 @@ import org.apache.kafka.common.utils.Utils;
 /** Describes topics and brokers. */
 final class ClusterInspector {
     static final int ABSENCE_RETRY_COUNT = 10;
+    static final int CREATION_RETRY_COUNT = 300;
 
-    private static final int METADATA_VERSION_OF_KAFKA_4_2 = 29;
     private static final RequestLoop.Policy BROKER_POLICY = new RequestLoop.Policy(0, 1_000, true);
 
     private final RequestLoop loop;
@@ -69,7 +69,6 @@ final class ClusterInspector {
                         .toList(),
                 0);
         return CompletableFuture.allOf(features, brokerFeatures, topics).thenApply(unused -> {
-            var transactionVersion = features.join().finalizedFeatures().find("transaction.version");
             NavigableMap<Integer, Short> metadataVersions = new TreeMap<>();
             List<Integer> outdatedIds = new ArrayList<>();
             (brokerFeatures.join().isEmpty() ? Map.of(-1, features.join()) : brokerFeatures.join())
@@ -81,7 +80,8 @@ final class ClusterInspector {
                     });
             return new ClusterState(
                     brokers.join(),
-                    transactionVersion == null ? 0 : transactionVersion.maxVersionLevel(),
+                    getFinalizedLevel(features.join(), "transaction.version"),
+                    getFinalizedLevel(features.join(), "metadata.version"),
                     metadataVersions,
                     outdatedIds,
                     topics.join(),
@@ -100,6 +100,19 @@ final class ClusterInspector {
                 .thenCompose(found -> retryCount == 0 || found.keySet().containsAll(names)
                         ? CompletableFuture.completedFuture(found)
                         : Futures.createDelay(100).thenCompose(unused -> describeTopics(names, retryCount - 1)));
+    }
+
+    /**
+     * Like {@link #describeTopics}, for topics that one broker did not know. Brokers that create the logs of a large topic
+     * learn of the next one many seconds late, so only the controller's answer shortens the wait.
+     */
+    CompletableFuture<NavigableMap<String, TopicState>> describeNewTopics(List<String> names) {
+        return names.stream()
+                .map(name -> TopicCreation.confirmAbsence(loop, name))
+                .reduce(
+                        CompletableFuture.completedFuture(false),
+                        (left, right) -> left.thenCombine(right, Boolean::logicalOr))
+                .thenCompose(isAbsent -> describeTopics(names, isAbsent ? ABSENCE_RETRY_COUNT : CREATION_RETRY_COUNT));
     }
 
     /** Fails unless this client has the ACLs for the check of a transaction's markers, which a commit rarely uses. */
@@ -221,8 +234,13 @@ final class ClusterInspector {
 
     /** Kafka 4.1 with {@code unstable.feature.versions.enable} reports the {@code metadata.version} of 4.2. */
     static boolean isOutdated(ApiVersionsResponseData features) {
-        return getMetadataVersion(features) < METADATA_VERSION_OF_KAFKA_4_2
+        return getMetadataVersion(features) < ClusterState.METADATA_VERSION_OF_KAFKA_4_2
                 || MarkerEpochCheck.isMissing(features.apiKeys().find(ApiKeys.WRITE_TXN_MARKERS.id));
+    }
+
+    private static int getFinalizedLevel(ApiVersionsResponseData features, String name) {
+        var feature = features.finalizedFeatures().find(name);
+        return feature == null ? 0 : feature.maxVersionLevel();
     }
 
     private static short getMetadataVersion(ApiVersionsResponseData features) {

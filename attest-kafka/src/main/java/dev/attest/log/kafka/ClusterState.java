@@ -9,6 +9,7 @@ import org.apache.kafka.common.Node;
 /**
  * What the safety rules need to know about a cluster.
  *
+ * @param finalizedMetadataVersion the {@code metadata.version} that a broker must support to join
  * @param metadataVersions the highest {@code metadata.version} that each responding broker supports, by broker ID
  * @param outdatedBrokerIds the responding brokers that are older than Kafka 4.2
  * @param topics the application's existing topics and, if it exists and may be described, the transaction log
@@ -16,14 +17,15 @@ import org.apache.kafka.common.Node;
 record ClusterState(
         List<Node> brokers,
         int transactionVersion,
+        int finalizedMetadataVersion,
         NavigableMap<Integer, Short> metadataVersions,
         List<Integer> outdatedBrokerIds,
         NavigableMap<String, TopicState> topics,
         boolean mayDescribeTransactionLog) {
     static final String TRANSACTION_LOG = "__transaction_state";
 
-    /** The highest {@code metadata.version} of Kafka 4.2. */
-    private static final int LAST_METADATA_VERSION_WITH_ALL_MARKERS = 29;
+    /** The highest {@code metadata.version} of Kafka 4.2, the last release that skips no marker. */
+    static final int METADATA_VERSION_OF_KAFKA_4_2 = 29;
 
     /**
      * The lowest {@code metadata.version} that no affected broker reports. Kafka 4.4.1 has the fix, but reports 33 as
@@ -34,8 +36,8 @@ record ClusterState(
     /** Returns whether a broker can skip the transaction marker of a leaderless partition. */
     boolean canSkipMarkers() {
         return metadataVersions.values().stream()
-                .anyMatch(version -> version > LAST_METADATA_VERSION_WITH_ALL_MARKERS
-                        && version < FIRST_METADATA_VERSION_WITH_MARKER_FIX);
+                .anyMatch(version ->
+                        version > METADATA_VERSION_OF_KAFKA_4_2 && version < FIRST_METADATA_VERSION_WITH_MARKER_FIX);
     }
 
     /** Returns those of {@code names} that exist. */

@@ -18,7 +18,6 @@ import org.slf4j.LoggerFactory;
 /** Checks the cluster and creates the missing internal topics. Any number of workers can do this at once. */
 final class Provisioner {
     private static final Logger LOG = LoggerFactory.getLogger(Provisioner.class);
-    private static final int CREATION_RETRY_COUNT = 300;
     private static final int CREATION_ROUND_COUNT = 3;
 
     private final Function<NewTopic, CompletableFuture<?>> topicCreator;
@@ -65,10 +64,7 @@ final class Provisioner {
         List<String> userNames =
                 names.stream().filter(name -> !topics.managed().contains(name)).toList();
         if (!cluster.topics().keySet().containsAll(userNames)) {
-            cluster.topics()
-                    .putAll(waitFor(
-                            "describe topics",
-                            inspector.describeTopics(userNames, ClusterInspector.ABSENCE_RETRY_COUNT)));
+            cluster.topics().putAll(waitFor("describe topics", inspector.describeNewTopics(userNames)));
         }
         for (String name : userNames) {
             if (!cluster.topics().containsKey(name)) {
@@ -96,7 +92,8 @@ final class Provisioner {
                 }
             }
             results.forEach((name, result) -> waitFor("create topic " + name, result));
-            created = waitFor("describe topics", inspector.describeTopics(names, CREATION_RETRY_COUNT));
+            created =
+                    waitFor("describe topics", inspector.describeTopics(names, ClusterInspector.CREATION_RETRY_COUNT));
             if (created.size() == names.size()) {
                 return created;
             }

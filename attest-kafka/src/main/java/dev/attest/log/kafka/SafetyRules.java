@@ -26,7 +26,12 @@ final class SafetyRules {
                     "transaction.version is " + cluster.transactionVersion()
                             + " but must be 2 or more, or a repeated commit request can commit half of the next transaction; run kafka-features upgrade --feature transaction.version=2");
         }
-
+        if (cluster.finalizedMetadataVersion() < ClusterState.METADATA_VERSION_OF_KAFKA_4_2) {
+            violations.add(
+                    "metadata.version is at level " + cluster.finalizedMetadataVersion() + " but must be at "
+                            + ClusterState.METADATA_VERSION_OF_KAFKA_4_2
+                            + " (4.2) or more, or an older broker can join and accept a delayed transaction marker; run kafka-features upgrade --release-version 4.2");
+        }
         if (!cluster.outdatedBrokerIds().isEmpty()) {
             violations.add(MarkerEpochCheck.describeRefusal(cluster.outdatedBrokerIds()));
         }

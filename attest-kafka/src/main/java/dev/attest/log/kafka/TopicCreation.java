@@ -34,7 +34,23 @@ final class TopicCreation {
                 .configs()
                 .forEach((name, value) -> topic.configs()
                         .add(new CreatableTopicConfig().setName(name).setValue(value)));
-        CreateTopicsRequestData request = new CreateTopicsRequestData().setTimeoutMs((int) policy.timeoutMs());
+        return sendRequest(loop, policy, topic, new CreateTopicsRequestData());
+    }
+
+    /**
+     * Gives true if the controller, which learns of a topic before any broker, would create {@code name}. Gives false if
+     * it has that topic or gives no answer, as without the ACL Create. Creates nothing.
+     */
+    static CompletableFuture<Boolean> confirmAbsence(RequestLoop loop, String name) {
+        CreatableTopic topic =
+                new CreatableTopic().setName(name).setNumPartitions(1).setReplicationFactor((short) 1);
+        return sendRequest(loop, loop.getDefaultPolicy(), topic, new CreateTopicsRequestData().setValidateOnly(true))
+                .handle((response, failure) -> failure == null);
+    }
+
+    private static CompletableFuture<?> sendRequest(
+            RequestLoop loop, RequestLoop.Policy policy, CreatableTopic topic, CreateTopicsRequestData request) {
+        request.setTimeoutMs((int) policy.timeoutMs());
         request.topics().add(topic);
         return loop.call(Route.ANY_BROKER, policy, new CreateTopicsRequest.Builder(request), response -> {
             for (var result : ((CreateTopicsResponse) response).data().topics()) {

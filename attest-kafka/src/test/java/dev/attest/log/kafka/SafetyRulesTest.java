@@ -49,11 +49,11 @@ class SafetyRulesTest {
         }
         List<Integer> outdatedIds = ClusterInspector.isOutdated(features) ? List.of(1) : List.of();
         ClusterState cluster = new ClusterState(
-                List.of(), 2, new TreeMap<>(Map.of(0, (short) 29, 1, version)), outdatedIds, new TreeMap<>(), true);
+                List.of(), 2, 29, new TreeMap<>(Map.of(0, (short) 29, 1, version)), outdatedIds, new TreeMap<>(), true);
         assertThat(new SafetyRules(cluster, TOPICS).findViolations()).hasSize(violationCount);
         assertThat(cluster.canSkipMarkers()).isEqualTo(canSkipMarkers);
         ClusterState withoutAcl =
-                new ClusterState(List.of(), 2, cluster.metadataVersions(), outdatedIds, cluster.topics(), false);
+                new ClusterState(List.of(), 2, 29, cluster.metadataVersions(), outdatedIds, cluster.topics(), false);
         assertThat(new SafetyRules(withoutAcl, TOPICS).findViolations())
                 .filteredOn(violation -> violation.contains("ACL Describe"))
                 .hasSize(canSkipMarkers ? 1 : 0);
@@ -82,7 +82,7 @@ class SafetyRulesTest {
                                 "LogAppendTime")));
         states.put(ClusterState.TRANSACTION_LOG, states.get("out"));
         SafetyRules rules =
-                new SafetyRules(new ClusterState(brokers, 2, new TreeMap<>(), List.of(), states, true), TOPICS);
+                new SafetyRules(new ClusterState(brokers, 2, 29, new TreeMap<>(), List.of(), states, true), TOPICS);
         assertThat(rules.findViolations()).isEmpty();
         assertThat(rules.findWarnings())
                 .hasSize(expectedCount)
@@ -110,7 +110,7 @@ class SafetyRulesTest {
                                         "delete",
                                         "unclean.leader.election.enable",
                                         "false"))));
-        ClusterState cluster = new ClusterState(live, 2, new TreeMap<>(), List.of(), states, true);
+        ClusterState cluster = new ClusterState(live, 2, 29, new TreeMap<>(), List.of(), states, true);
         assertThat(new SafetyRules(cluster, TOPICS).findViolations())
                 .hasSize(violationCount)
                 .allMatch(violation -> violation.contains("Topic out has replication.factor=1"));
