@@ -21,6 +21,15 @@ public interface TaskContext {
      */
     long getWriteTimeMs();
 
+    /**
+     * Raises the {@linkplain #getWriteTimeMs write time} to the brokers' clock for the rest of the call. A processor uses
+     * it for a timestamp that is valid but implausibly early, because later records would expire that call's entries at
+     * once. Stream time does not change. The call can be discarded and repeated once that clock is known.
+     *
+     * @throws IllegalStateException outside {@link Processor#process}
+     */
+    void raiseWriteTimeToBrokerClock();
+
     /** Returns the check that {@link ApplicationBuilder#checkPartitioning} has declared. */
     PartitionCheck getPartitionCheck();
 

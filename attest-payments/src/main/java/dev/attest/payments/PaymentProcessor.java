@@ -60,6 +60,9 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
 
     @Override
     public void process(InputRecord<byte[], ParsedValue> record) {
+        if (record.getTimestampMs() < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
+            task.raiseWriteTimeToBrokerClock();
+        }
         emitResult(record, computeResult(record.getKey(), record.getValue(), record.getOffset()));
     }
 

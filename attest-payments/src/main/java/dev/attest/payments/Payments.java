@@ -20,6 +20,9 @@ public final class Payments {
     /** The longest merchant ID and the longest payment ID, in UTF-8 bytes. */
     public static final int MAX_ID_BYTES = 256;
 
+    /** March 1973. An earlier timestamp is absent, in seconds, or from a clock that was reset. */
+    public static final long MIN_PLAUSIBLE_TIMESTAMP_MS = 100_000_000_000L;
+
     /** The topic of {@link ImportBatch} values. Each record's timestamp is at least the latest timestamp in its batch. */
     public static final Topic<byte[], byte[]> IMPORTS = Topic.managed("import", Serdes.ByteArray(), Serdes.ByteArray());
 

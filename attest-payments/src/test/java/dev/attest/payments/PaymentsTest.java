@@ -17,10 +17,14 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PaymentsTest {
     private static final Topic<String, String> INPUT = Topic.of("payments", Serdes.String(), Serdes.String());
     private static final Topic<String, String> OUTPUT = Topic.of("results", Serdes.String(), Serdes.String());
+
+    private static final long START_MS = 1_700_000_000_000L;
 
     private final TestDriver driver = new TestDriver(createApplication(100));
 
@@ -58,19 +62,35 @@ class PaymentsTest {
         sendPayment("other", "x", 1, 10_999);
         assertThat(sendPayment("m", "a", 1, 0)).contains("accepted");
         assertThat(sendPayment("m", "a", 1, 110_999)).contains("duplicate");
-        driver.send(INPUT, null, null, 111_000);
+        driver.send(INPUT, null, null, START_MS + 111_000);
         assertThat(driver.readOutput(OUTPUT).get(0).getValue()).contains("key is null");
         assertThat(sendPayment("m", "a", 1, 0)).contains("accepted");
     }
 
     @Test
     void timestampFarInTheFutureExpiresNothing() {
-        driver.setWallClock(Instant.ofEpochSecond(1));
+        driver.setWallClock(Instant.ofEpochMilli(START_MS + 1_000));
         sendPayment("m", "a", 1, 1_000);
         assertThat(sendPayment("m", "b", 1, 3_601_001)).contains("accepted");
         driver.crashAndRebuild();
         assertThat(sendPayment("m", "a", 1, 1_000)).contains("duplicate");
         assertThat(sendPayment("m", "a", 1, 3_601_000)).contains("accepted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idWithATimestampInSecondsCountsFromTheBrokersClock(boolean hasEarlierPayment) {
+        long nowMs = 1_000_000;
+        driver.setWallClock(Instant.ofEpochMilli(START_MS + nowMs));
+        if (hasEarlierPayment) {
+            sendPayment("m", "earlier", 1, 0);
+        }
+        driver.send(INPUT, "m", formatPayment("a", 1, "EUR"), (START_MS + nowMs) / 1000);
+        assertThat(driver.readOutput(OUTPUT).get(0).getValue()).contains("accepted");
+        driver.crashAndRebuild();
+
+        assertThat(sendPayment("m", "a", 1, nowMs + 100_999)).contains("duplicate");
+        assertThat(sendPayment("m", "a", 1, nowMs + 101_000)).contains("accepted");
     }
 
     @Test
@@ -91,7 +111,7 @@ class PaymentsTest {
         assertThat(importId("live", 1_500_000).refusedOffset()).isEqualTo(-1);
         assertThat(importId("inside", 1_900_000).refusedOffset()).isEqualTo(-1);
         ImportLedger refused = importId("old", 1_899_999);
-        assertThat(refused.refusal()).contains("1970-01-01T00:31:39Z", "shorter window");
+        assertThat(refused.refusal()).contains("2023-11-14T22:44:59Z", "shorter window");
 
         assertThat(importId("old", 1_950_000)).isEqualTo(refused);
         assertThat(sendPayment("m", "old", 1, 2_000_000)).contains("duplicate");
@@ -132,10 +152,10 @@ class PaymentsTest {
     void importIsIdempotentAndAddsToLiveTraffic() {
         sendPayment("m", "live", 5, 150_000);
         ImportBatch batch = new ImportBatch();
-        batch.addId(toBytes("m"), toBytes("expired"), 99_000);
-        batch.addId(toBytes("m"), toBytes("old"), 100_000);
-        batch.addId(toBytes("m"), toBytes("new"), 200_000);
-        batch.addId(toBytes("m"), toBytes("new"), 200_000);
+        batch.addId(toBytes("m"), toBytes("expired"), START_MS + 99_000);
+        batch.addId(toBytes("m"), toBytes("old"), START_MS + 100_000);
+        batch.addId(toBytes("m"), toBytes("new"), START_MS + 200_000);
+        batch.addId(toBytes("m"), toBytes("new"), START_MS + 200_000);
         batch.addTotal(toBytes("m"), toBytes("EUR"), new Total(1_000, 10));
         sendImport(batch);
         assertThat(sendPayment("m", "old", 1, 0)).contains("duplicate", "\"total_minor\":1005,\"payment_count\":11");
@@ -155,8 +175,8 @@ class PaymentsTest {
     @Test
     void paymentWaitsForEarlierRowsWhileAnyImportIsOpen() {
         assertThat(sendPaymentBehindBacklog("before")).contains("accepted");
-        sendMarker(ImportMarker.createOpening(1, 0));
-        sendMarker(ImportMarker.createOpening(2, 0));
+        sendMarker(ImportMarker.createOpening(1, START_MS));
+        sendMarker(ImportMarker.createOpening(2, START_MS));
         assertThat(sendPaymentBehindBacklog("open")).contains("duplicate");
         driver.crashAndRecover();
         assertThat(sendPaymentBehindBacklog("recovered")).contains("duplicate");
@@ -169,7 +189,7 @@ class PaymentsTest {
 
     @Test
     void abandonedImportClosesAfterSevenDays() {
-        sendMarker(ImportMarker.createOpening(1, 0));
+        sendMarker(ImportMarker.createOpening(1, START_MS));
         sendPayment("m", "a", 1, Duration.ofDays(7).toMillis() - 1);
         assertThat(sendPaymentBehindBacklog("open")).contains("duplicate");
         sendPayment("m", "b", 1, Duration.ofDays(7).toMillis());
@@ -178,8 +198,8 @@ class PaymentsTest {
 
     @Test
     void importOfACommandWithASlowClockIsOpen() {
-        sendPayment("m", "a", 1, 1_800_000_000_000L);
-        sendMarker(ImportMarker.createOpening(1, 1_700_000_000_000L));
+        sendPayment("m", "a", 1, 100_000_000_000L);
+        sendMarker(ImportMarker.createOpening(1, START_MS));
         assertThat(sendPaymentBehindBacklog("open")).contains("duplicate");
     }
 
@@ -193,8 +213,8 @@ class PaymentsTest {
         return Payments.createApplication(INPUT.name(), OUTPUT.name(), Duration.ofSeconds(windowSeconds));
     }
 
-    private String sendPayment(String merchant, String id, long amount, long timestampMs) {
-        driver.send(INPUT, merchant, formatPayment(id, amount, "EUR"), timestampMs);
+    private String sendPayment(String merchant, String id, long amount, long elapsedMs) {
+        driver.send(INPUT, merchant, formatPayment(id, amount, "EUR"), START_MS + elapsedMs);
         List<InputRecord<String, String>> results = driver.readOutput(OUTPUT);
         assertThat(results).hasSize(1);
         return results.get(0).getValue();
@@ -207,13 +227,13 @@ class PaymentsTest {
 
     /** Writes a backlog of batches, of which the last has {@code id}, and then a payment with that ID. */
     private String sendPaymentBehindBacklog(String id) {
-        long nowMs = Math.max(0, driver.readCommitted(0, CommittedState::getStreamTimeMs));
+        long nowMs = Math.max(START_MS, driver.readCommitted(0, CommittedState::getStreamTimeMs));
         for (int remainingCount = 5_000; remainingCount >= 0; remainingCount--) {
             ImportBatch batch = new ImportBatch();
             batch.addId(toBytes("m"), toBytes(remainingCount == 0 ? id : "filler"), nowMs);
             driver.send(Payments.IMPORTS, null, batch.toByteArray(), nowMs);
         }
-        return sendPayment("m", id, 1, nowMs);
+        return sendPayment("m", id, 1, nowMs - START_MS);
     }
 
     private void sendImport(ImportBatch batch) {
@@ -221,9 +241,9 @@ class PaymentsTest {
         assertThat(driver.readOutput(OUTPUT)).isEmpty();
     }
 
-    private ImportLedger importId(String id, long timestampMs) {
+    private ImportLedger importId(String id, long elapsedMs) {
         ImportBatch batch = new ImportBatch();
-        batch.addId(toBytes("m"), toBytes(id), timestampMs);
+        batch.addId(toBytes("m"), toBytes(id), START_MS + elapsedMs);
         sendImport(batch);
         return driver.readCommitted(
                 0,

@@ -110,6 +110,11 @@ final class InputChecks {
         return timeMs;
     }
 
+    /** Returns a reading that is newer than the first record, or throws {@link PendingAnswerException}. */
+    long requireBrokerTimeMs() {
+        return brokerTime.requireAnswer();
+    }
+
     private void checkJump(long timestampMs) {
         if (jumps.isDisputed(timestampMs)) {
             brokerTime.discardAnswer();

@@ -99,6 +99,15 @@ final class TaskScope implements TaskContext {
     }
 
     @Override
+    public void raiseWriteTimeToBrokerClock() {
+        getAccess().checkAccess();
+        if (currentInput == null) {
+            throw new IllegalStateException("only process() can raise the write time");
+        }
+        time.raiseWriteTime(transaction.callInterruptibly(currentInput::requireBrokerTimeMs));
+    }
+
+    @Override
     public Handover getHandover(Topic<?, ?> input) {
         Handover handover = handoversByTopic.get(input.resolveName(applicationId));
         if (handover == null) {

@@ -133,6 +133,10 @@ public final class TaskTime {
         return Math.max(getVisibleTimeMs(), minWriteTimeMs);
     }
 
+    void raiseWriteTime(long timeMs) {
+        minWriteTimeMs = Math.max(minWriteTimeMs, timeMs);
+    }
+
     /** From now on, records advance only the time that processors see. {@link StageTime} advances stream time. */
     void deferStreamTime() {
         isDeferred = true;

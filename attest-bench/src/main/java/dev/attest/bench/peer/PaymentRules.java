@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Deduplicates the payments of one partition and keeps a running total per merchant and currency. */
 public final class PaymentRules {
+    public static final long MIN_PLAUSIBLE_TIMESTAMP_MS = 100_000_000_000L;
+
     private static final long MAX_CLOCK_SKEW_MS = 3_600_000;
 
     private static final byte[] STREAM_TIME_KEY = StateKeys.createStreamTimeKey();
@@ -46,7 +48,9 @@ public final class PaymentRules {
             state.putTotal(
                     STREAM_TIME_KEY, ByteBuffer.allocate(8).putLong(seconds).array());
         }
-        timestampSeconds = isValid ? streamTimeSeconds : Math.max(streamTimeSeconds, clockMs / 1000);
+        timestampSeconds = isValid && timestampMs >= MIN_PLAUSIBLE_TIMESTAMP_MS
+                ? streamTimeSeconds
+                : Math.max(streamTimeSeconds, clockMs / 1000);
     }
 
     /** Applies the input record at {@code offset} to the state and returns its result as JSON. */

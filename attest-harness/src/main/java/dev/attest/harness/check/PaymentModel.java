@@ -16,6 +16,8 @@ public final class PaymentModel {
 
     private static final long MAX_CLOCK_LEAD_MS = Duration.ofHours(1).toMillis();
 
+    private static final long MIN_PLAUSIBLE_TIMESTAMP_MS = 100_000_000_000L;
+
     private final long windowSeconds;
     private final PartitioningModel partitioning;
     private final BiPredicate<String, String> isPreloaded;
@@ -77,7 +79,8 @@ public final class PaymentModel {
             totalIndex = totalIndex == 0 ? allocateTotal() : totalIndex;
             totals[totalIndex] = total;
             totals[totalIndex + 1]++;
-            timestamps.setSelected(isTimestampValid ? newTimestamp : Math.max(newTimestamp, nowMs / 1000 + 1));
+            boolean isPlausible = isTimestampValid && input.timestamp() >= MIN_PLAUSIBLE_TIMESTAMP_MS;
+            timestamps.setSelected(isPlausible ? newTimestamp : Math.max(newTimestamp, nowMs / 1000 + 1));
             if (!hasTotal) {
                 partitioning.addMerchant(input.key());
             }

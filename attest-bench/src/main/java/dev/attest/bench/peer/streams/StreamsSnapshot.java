@@ -187,7 +187,9 @@ public final class StreamsSnapshot implements Callable<Integer> {
             String merchant = new String(record.key(), UTF_8);
             ids.accept(
                     List.of(merchant, result.required("payment_id").asText()),
-                    List.of(Math.max(1000 * streamTimeSeconds, isValid ? 0 : nowMs)));
+                    List.of(Math.max(
+                            1000 * streamTimeSeconds,
+                            isValid && record.timestamp() >= PaymentRules.MIN_PLAUSIBLE_TIMESTAMP_MS ? 0 : nowMs)));
             totals.put(
                     List.of(merchant, result.required("currency").asText()),
                     PaymentRules.encodeTotal(

@@ -103,7 +103,9 @@ final class PaymentsModel implements TaskModel {
             // Event time never reaches the brokers' clock, so any reading of it gives the same results.
             timestampsMs.put(
                     new SeenId(payment.merchant(), payment.id()),
-                    isTimestampValid ? streamTimeMs : Scheduler.START_EPOCH_MS);
+                    isTimestampValid && input.timestamp() >= 100_000_000_000L
+                            ? streamTimeMs
+                            : Scheduler.START_EPOCH_MS);
         }
         return "\"status\":\"" + (isDuplicate ? "duplicate" : "accepted") + "\",\"payment_id\":\"" + payment.id()
                 + "\",\"currency\":\"" + currency + "\",\"total_minor\":" + total.totalMinor() + ",\"payment_count\":"

@@ -30,8 +30,10 @@ public final class PaymentsWorkload implements Workload {
     static final String INDEX_HEADER = "index";
 
     private static final String INPUT_TOPIC = "payments";
-    private static final List<Long> INVALID_TIMESTAMPS_MS =
-            List.of(-1L, Scheduler.START_EPOCH_MS + Duration.ofDays(365).toMillis());
+    private static final List<Long> IMPLAUSIBLE_TIMESTAMPS_MS = List.of(
+            -1L,
+            Scheduler.START_EPOCH_MS / 1000,
+            Scheduler.START_EPOCH_MS + Duration.ofDays(365).toMillis());
     private static final List<String> CURRENCIES = List.of("EUR", "EUR", "EUR", "usd", "USD");
 
     private final Scheduler scheduler;
@@ -78,7 +80,7 @@ public final class PaymentsWorkload implements Workload {
         String value = "{\"payment_id\":\"" + payment.id() + "\",\"amount_minor\":" + payment.amountMinor()
                 + (payment.isMalformed() ? "" : ",\"currency\":\"" + payment.currency() + "\"}");
         long timestampMs = scheduler.drawChance(0.005)
-                ? INVALID_TIMESTAMPS_MS.get(payments.size() % 2)
+                ? IMPLAUSIBLE_TIMESTAMPS_MS.get(payments.size() % IMPLAUSIBLE_TIMESTAMPS_MS.size())
                 : eventTimeMs - scheduler.drawLogUniform(2 * window.toMillis());
         Header index =
                 new RecordHeader(INDEX_HEADER, Integer.toString(payments.size()).getBytes(UTF_8));
