@@ -23,11 +23,18 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV with a header line. The separator is the one under which that line has a merchant_id column. */
+/**
+ * Reads CSV with a header line. The separator is the one under which that line has a merchant_id column. Titles and a
+ * spreadsheet's {@code sep=} line can precede it.
+ */
 final class CsvRowReader implements RowReader {
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final Pattern QUOTED_CHARACTER = Pattern.compile("[\",;\t\r\n]");
     private static final int MAX_FIELD_LENGTH = 1 << 20;
+    private static final int MAX_TITLE_COUNT = 10;
+
+    /** A line with fewer values is no valid row, so skipping it loses nothing. */
+    private static final int MIN_ROW_VALUE_COUNT = 3;
 
     /** The gzip header that an export writes. A file that another tool has saved again has another one, or none. */
     private static final byte[] EXPORT_HEADER = HexFormat.of().parseHex("1f8b08000000000000ff");
@@ -130,12 +137,12 @@ final class CsvRowReader implements RowReader {
             records = reader.iterator();
             List<String> names;
             try {
-                names = readValues();
+                names = readFirstValuesAfterTitles();
             } catch (InvalidRowException e) {
                 // Quoted names are a syntax error under the wrong separator.
                 continue;
             }
-            if (names.stream().anyMatch(name -> Field.findByName(name) == Field.MERCHANT_ID)) {
+            if (isHeader(names)) {
                 mapColumns(names);
                 mayHaveLiteralQuotes = separator == '\t' && quotedColumns.isEmpty();
                 separatorPattern = Pattern.quote(String.valueOf(separator));
@@ -143,7 +150,25 @@ final class CsvRowReader implements RowReader {
             }
         }
         lineNumber = 1;
-        throw new InvalidRowException("expected a header line with a " + Field.MERCHANT_ID + " column");
+        throw new InvalidRowException(
+                "expected a header line with a " + Field.MERCHANT_ID + " column. Before it can be at most "
+                        + MAX_TITLE_COUNT + " title lines, each with fewer than " + MIN_ROW_VALUE_COUNT + " values");
+    }
+
+    private List<String> readFirstValuesAfterTitles() throws InvalidRowException {
+        List<String> values = readValues();
+        for (int count = 0; count < MAX_TITLE_COUNT && !isHeader(values) && isTitle(values); count++) {
+            values = readValues();
+        }
+        return values;
+    }
+
+    private static boolean isHeader(List<String> values) {
+        return values.stream().anyMatch(name -> Field.findByName(name) == Field.MERCHANT_ID);
+    }
+
+    private static boolean isTitle(List<String> values) {
+        return values.stream().filter(value -> !value.isBlank()).count() < MIN_ROW_VALUE_COUNT;
     }
 
     private void mapColumns(List<String> names) throws InvalidRowException {

@@ -36,9 +36,6 @@ final class RowDecoder {
 
     private static final List<String> READABLE_VERSIONS = List.of("1", EXPORT_VERSION);
 
-    /** March 1973. A smaller value is a count of seconds, and its ID would be dropped as expired. */
-    private static final long MIN_TIMESTAMP_MS = 100_000_000_000L;
-
     private static final long MAX_CLOCK_SKEW_MS = 3_600_000;
     private static final int MAX_QUOTED_LENGTH = 80;
 
@@ -70,7 +67,8 @@ final class RowDecoder {
                     "one of " + READABLE_VERSIONS + "; use the release that wrote this file");
         }
         if (row.containsKey(Field.PAYMENT_ID) == row.containsKey(Field.TOTAL_MINOR)) {
-            throw new InvalidRowException("expected exactly one of " + Field.PAYMENT_ID + " and " + Field.TOTAL_MINOR);
+            throw new InvalidRowException("expected exactly one of " + Field.PAYMENT_ID + " and " + Field.TOTAL_MINOR
+                    + ", but " + describeKindError(row));
         }
         if (row.containsKey(Field.PAYMENT_ID)) {
             byte[] paymentId = decodeId(row, Field.PAYMENT_ID);
@@ -99,6 +97,14 @@ final class RowDecoder {
             }
             totalCount++;
         }
+    }
+
+    private static String describeKindError(Map<Field, String> row) {
+        if (row.containsKey(Field.PAYMENT_ID)) {
+            return "the row has both";
+        }
+        boolean hasTimestamp = row.containsKey(Field.TIMESTAMP) || row.containsKey(Field.TIMESTAMP_MS);
+        return (hasTimestamp ? Field.PAYMENT_ID : Field.TOTAL_MINOR) + " is missing or empty";
     }
 
     /** Returns whether {@code attest export} has written {@code row}. */
@@ -141,7 +147,7 @@ final class RowDecoder {
         }
         Field field = row.containsKey(Field.TIMESTAMP) ? Field.TIMESTAMP : Field.TIMESTAMP_MS;
         long timestampMs = field == Field.TIMESTAMP ? decodeDateTime(row) : decodeInteger(row, field, 0);
-        if ((timestampMs < MIN_TIMESTAMP_MS || timestampMs > maxTimestampMs)
+        if ((timestampMs < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS || timestampMs > maxTimestampMs)
                 && !row.containsKey(Field.EXPORT_VERSION)) {
             throw createError(
                     row,
@@ -187,7 +193,7 @@ final class RowDecoder {
     private static String getValue(Map<Field, String> row, Field field) throws InvalidRowException {
         String value = row.get(field);
         if (value == null) {
-            throw new InvalidRowException(field + " is missing");
+            throw new InvalidRowException(field + " is missing or empty");
         }
         return value;
     }

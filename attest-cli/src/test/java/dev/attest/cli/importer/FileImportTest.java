@@ -97,6 +97,31 @@ class FileImportTest {
         assertThat(producer.history()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"sep=;\r\n", "\uFEFF\"sep=;\"\n", "Totals, by merchant, 2027;;;;;\nDate;9 January\n\n"})
+    void titleBeforeTheHeaderIsSkipped(String title) throws IOException {
+        sendFile(Files.writeString(directory.resolve("plain.csv"), CSV.replace('@', ';')), null);
+        sendFile(Files.writeString(directory.resolve("titled.csv"), title + CSV.replace('@', ';')), null);
+
+        assertThat(producer.history()).hasSize(2);
+        assertThat(producer.history().get(1).value())
+                .isEqualTo(producer.history().get(0).value());
+    }
+
+    @Test
+    void rowBeforeTheHeaderIsNoTitle() throws IOException {
+        Path file = Files.writeString(directory.resolve("a.csv"), "m,a,1700000000000\n" + CSV.replace('@', ','));
+        assertThatThrownBy(() -> sendFile(file, null)).hasMessageContainingAll("line 1", "title lines");
+    }
+
+    @Test
+    void emptyTotalIsNamed() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("a.csv"), CSV.replace('@', ',').replace("-5", ""));
+        assertThatThrownBy(() -> sendFile(file, null))
+                .hasMessageContainingAll("line 5", "total_minor is missing or empty");
+    }
+
     @Test
     void validationListsEveryBadLine() throws IOException {
         Path file = Files.write(directory.resolve("a.csv"), """
