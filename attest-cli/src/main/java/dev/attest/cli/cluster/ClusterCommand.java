@@ -6,15 +6,12 @@ import dev.attest.cli.Main;
 import dev.attest.cli.TextTable;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
-import dev.attest.harness.cluster.FreePorts;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,20 +51,22 @@ public final class ClusterCommand {
             throw new IllegalArgumentException(
                     "a cluster is running in " + directory + ": run attest cluster stop first");
         }
-        List<Integer> ports = listPorts(brokers);
+        ClusterPorts ports = ClusterPorts.allocate(brokers.port, brokers.brokerCount, workerCount);
         // Until the process IDs are saved, nothing else could stop the children after an error or an interrupt.
         Thread cleanup =
                 new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly));
         Runtime.getRuntime().addShutdownHook(cleanup);
-        LocalCluster cluster = LocalCluster.start(directory, ports, options, ChildProcess.Lifetime.DETACHED);
-        Map<String, ChildProcess> processes = PaymentsCluster.startJob(cluster, directory, partitionCount, workerCount);
+        LocalCluster cluster = LocalCluster.start(
+                directory, ports.brokers(), ports.controllers(), options, ChildProcess.Lifetime.DETACHED);
+        Map<String, ChildProcess> processes =
+                PaymentsCluster.startJob(cluster, directory, partitionCount, ports.workers());
         cluster.getNodes()
                 .forEach(node -> processes.put(
                         "broker-" + node.nodeId(), cluster.getBrokers().get(node.nodeId())));
         recorded.saveProcesses(processes);
         Runtime.getRuntime().removeShutdownHook(cleanup);
-        System.out.println("Ready: " + ports.size() + " brokers and " + workerCount + " workers. Bootstrap servers: "
-                + cluster.getBootstrapServers());
+        System.out.println("Ready: " + brokers.brokerCount + " brokers and " + workerCount
+                + " workers. Bootstrap servers: " + cluster.getBootstrapServers());
     }
 
     @Command(name = "stop", description = "Stops the workers, then the brokers. The data stays.")
@@ -112,18 +111,6 @@ public final class ClusterCommand {
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot create --directory " + directory + ": " + e, e);
         }
-    }
-
-    private static List<Integer> listPorts(BrokerFlags brokers) {
-        List<Integer> ports = IntStream.range(brokers.port, brokers.port + brokers.brokerCount)
-                .boxed()
-                .toList();
-        for (int port : ports) {
-            if (!FreePorts.isFree(port)) {
-                throw new IllegalArgumentException("port " + port + " is in use: choose another --port");
-            }
-        }
-        return ports;
     }
 
     private static ClusterProcesses openCluster(Path directory) throws IOException {

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -63,7 +64,7 @@ public final class DemoCommand implements Callable<Integer> {
         try (LocalCluster cluster = LocalCluster.start(directory, BROKER_COUNT, BrokerOptions.createForTests())) {
             System.out.println("Starting " + WORKER_COUNT + " workers on " + PARTITION_COUNT + " partitions");
             Map<String, ChildProcess> workers =
-                    PaymentsCluster.startJob(cluster, directory, PARTITION_COUNT, WORKER_COUNT);
+                    PaymentsCluster.startJob(cluster, directory, PARTITION_COUNT, Collections.nCopies(WORKER_COUNT, 0));
             CheckReport report = runScenario(cluster.getBootstrapServers(), workers);
             System.out.println("\nChecked every result against an independent model\n" + report);
             return report.isValid() ? Main.SUCCESS : Main.FAILURE;

@@ -18,9 +18,10 @@ final class PaymentsCluster {
 
     private PaymentsCluster() {}
 
-    /** Creates the topics, starts the workers and waits until they all have joined and every task is running. */
+    /** Creates the topics, starts a worker for each of {@code peerPorts} and waits until they all have joined and every task is running. */
     static Map<String, ChildProcess> startJob(
-            LocalCluster cluster, Path directory, int partitionCount, int workerCount) {
+            LocalCluster cluster, Path directory, int partitionCount, List<Integer> peerPorts) {
+        int workerCount = peerPorts.size();
         createTopics(cluster.getAdmin(), new JobOptions(), partitionCount);
         Map<String, ChildProcess> workers = new LinkedHashMap<>();
         for (int index = 0; index < workerCount; index++) {
@@ -30,6 +31,7 @@ final class PaymentsCluster {
                     "payments",
                     "--bootstrap-server=" + cluster.getBootstrapServers(),
                     "--state-directory=" + directory.resolve(name),
+                    "--peer-port=" + peerPorts.get(index),
                     "--name=" + name);
             workers.put(name, cluster.startProcess(name, command, Map.of()));
         }

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Uses only the commands, a non-Java client and HTTP, as an operator would. */
 class CommandLineIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    private static final int PORT = FreePorts.choosePort();
+    private static final int PORT = 10 * FreePorts.choosePortPrefix();
     private static final String SERVER = "127.0.0.1:" + PORT;
     private static final String SERVER_OPTION = "--bootstrap-server=" + SERVER;
 

@@ -33,12 +33,17 @@ public final class LocalCluster implements AutoCloseable {
     private final List<ChildProcess> otherProcesses = new ArrayList<>();
     private final Admin admin;
 
-    private LocalCluster(Path directory, List<Integer> ports, BrokerOptions options, ChildProcess.Lifetime lifetime) {
+    private LocalCluster(
+            Path directory,
+            List<Integer> ports,
+            List<Integer> controllerPorts,
+            BrokerOptions options,
+            ChildProcess.Lifetime lifetime) {
         this.directory = directory;
         this.lifetime = lifetime;
         String clusterId = readOrCreateClusterId(directory);
-        String voters = IntStream.range(0, Math.min(MAX_CONTROLLER_COUNT, ports.size()))
-                .mapToObj(id -> id + "@" + HOST + ":" + FreePorts.choosePort())
+        String voters = IntStream.range(0, controllerPorts.size())
+                .mapToObj(id -> id + "@" + HOST + ":" + controllerPorts.get(id))
                 .collect(Collectors.joining(","));
         for (int id = 0; id < ports.size(); id++) {
             int port = ports.get(id);
@@ -72,7 +77,20 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts one broker for each of {@code ports} and returns when they accept transactions. */
     public static LocalCluster start(
             Path directory, List<Integer> ports, BrokerOptions options, ChildProcess.Lifetime lifetime) {
-        LocalCluster cluster = new LocalCluster(directory, ports, options, lifetime);
+        List<Integer> controllerPorts = Stream.generate(FreePorts::choosePort)
+                .limit(countControllers(ports.size()))
+                .toList();
+        return start(directory, ports, controllerPorts, options, lifetime);
+    }
+
+    /** Like the method above, with a port for each of the {@linkplain #countControllers controllers}. */
+    public static LocalCluster start(
+            Path directory,
+            List<Integer> ports,
+            List<Integer> controllerPorts,
+            BrokerOptions options,
+            ChildProcess.Lifetime lifetime) {
+        LocalCluster cluster = new LocalCluster(directory, ports, controllerPorts, options, lifetime);
         try {
             cluster.brokers.forEach(ChildProcess::start);
             cluster.waitForBrokers();
@@ -84,6 +102,11 @@ public final class LocalCluster implements AutoCloseable {
             cluster.close();
             throw e;
         }
+    }
+
+    /** Returns how many of {@code brokerCount} brokers are also controllers. */
+    public static int countControllers(int brokerCount) {
+        return Math.min(MAX_CONTROLLER_COUNT, brokerCount);
     }
 
     /** Waits until every broker is registered and unfenced, for example after a restart. */
