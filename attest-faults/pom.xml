@@ -142,7 +142,8 @@
           <runOrderStatisticsFileChecksum>integration</runOrderStatisticsFileChecksum>
           <argLine>-Xmx1g</argLine>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
+          <!-- On two cores, one fork runs every class. -->
+          <forkedProcessTimeoutInSeconds>28800</forkedProcessTimeoutInSeconds>
         </configuration>
         <executions>
           <execution>
