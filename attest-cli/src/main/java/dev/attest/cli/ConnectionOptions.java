@@ -3,6 +3,7 @@ package dev.attest.cli;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.KafkaScope;
+import dev.attest.config.LocalPaths;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ public final class ConnectionOptions {
         switch (name) {
             case BOOTSTRAP_SERVER -> bootstrapServers = value;
             case APPLICATION_ID -> applicationId = value;
-            case CONFIG -> configFile = Path.of(value);
+            case CONFIG -> configFile = LocalPaths.parsePath(name, value);
             default -> {
                 return false;
             }

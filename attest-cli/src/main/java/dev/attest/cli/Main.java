@@ -18,11 +18,13 @@ import dev.attest.cli.upgrade.UpgradeCommand;
 import dev.attest.cli.worker.PaymentsCommand;
 import dev.attest.cli.worker.Preloader;
 import dev.attest.config.ConfigurationException;
+import dev.attest.config.LocalPaths;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
 import dev.attest.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -82,11 +84,20 @@ public final class Main {
         listCommands().forEach(commandLine::addSubcommand);
         return commandLine
                 .registerConverter(Duration.class, Durations::parseDuration)
+                .registerConverter(Path.class, Main::parsePath)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((error, unused) -> reportUsageError(error))
                 .setExecutionExceptionHandler((error, command, parseResult) -> reportError(error))
                 .execute(arguments);
+    }
+
+    private static Path parsePath(String value) {
+        try {
+            return LocalPaths.parsePath("it", value);
+        } catch (ConfigurationException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     private static int runWorker(PaymentsCommand worker) {

@@ -22,6 +22,10 @@ class MainTest {
             load --bootstrap-server=unused --duplicates=2                             | between 0 and 1
             check --bootstrap-server=unused --shard=1                                 | --shards
             cluster start --directory=unused --brokers=0                              | --brokers
+            export --bootstrap-server=unused --directory=s3://bucket/backup           | URL with the scheme s3
+            import --dry-run gs://bucket/ids.csv                                      | URL with the scheme gs
+            payments --bootstrap-server=unused --state-directory=file:///state        | URL with the scheme file
+            cluster start --directory=target/unused --port=65533                      | ports 65533 to 65541
             cluster stop --directory=absent                                           | no cluster
             get caf\uFFFD                                                             | LC_ALL
             reset --bootstrap-server=unused                                           | --dry-run

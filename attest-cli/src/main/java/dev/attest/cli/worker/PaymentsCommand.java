@@ -9,6 +9,7 @@ import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
+import dev.attest.config.LocalPaths;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -117,7 +118,7 @@ public final class PaymentsCommand implements Callable<Integer> {
 
     private boolean setOption(String name, String value) {
         switch (name) {
-            case STATE_DIRECTORY -> stateDirectory = Path.of(value);
+            case STATE_DIRECTORY -> stateDirectory = LocalPaths.parsePath(name, value);
             case THREADS -> threadCount = Integer.valueOf(value);
             case STANDBY_REPLICAS -> standbyCount = Integer.valueOf(value);
             case NAME -> workerName = value;

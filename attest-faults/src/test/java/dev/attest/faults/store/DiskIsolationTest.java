@@ -3,7 +3,6 @@ package dev.attest.faults.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
