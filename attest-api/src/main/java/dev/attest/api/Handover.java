@@ -14,6 +14,13 @@ public interface Handover {
     /** Like {@link #replayRecords}, for a system that has stopped for good. It also admits all later records. */
     void takeOver(long startOffset, long endOffset);
 
+    /**
+     * Makes the next {@link #replayRecords} or {@link #takeOver} a step of the plan {@code planId}. Until the task has taken over
+     * and has reached {@code replayEndOffset}, it then keeps the windows and the named partitioner of the first step. From the
+     * takeover to that offset, it reads no {@link InputMode#PRIORITY} input. Call it only at feature level 4 or higher.
+     */
+    default void setPlan(String planId, long replayEndOffset) {}
+
     /** Returns whether the other system has written the outputs of the admitted record at {@code offset}. */
     boolean isReplayed(long offset);
 

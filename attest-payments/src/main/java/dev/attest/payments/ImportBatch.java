@@ -19,9 +19,10 @@ import java.util.Objects;
  * 4 merchant currency restored_total
  * 5 property_name property_value
  * 6 as 0, for an ID that is imported while a restore waits for its cut-over
+ * 7 plan_id replay_end_offset
  * </pre>
  *
- * <p>Entries 3 to 6 need feature level 3.
+ * <p>Entries 3 to 6 need feature level 3, and entry 7 needs level 4.
  */
 public final class ImportBatch {
     /** Receives the entries of a batch. */
@@ -41,6 +42,8 @@ public final class ImportBatch {
         void visitProperty(String name, String value);
 
         void visitHandover(long startOffset, long endOffset, boolean isFinal);
+
+        default void visitPlan(String planId, long replayEndOffset) {}
     }
 
     private static final byte FORMAT_VERSION = 1;
@@ -51,6 +54,7 @@ public final class ImportBatch {
     private static final byte RESTORED_TOTAL_ENTRY = 4;
     private static final byte PROPERTY_ENTRY = 5;
     private static final byte DEFERRED_ID_ENTRY = 6;
+    private static final byte PLAN_ENTRY = 7;
     private static final int MAX_ENTRY_BYTES = 2 * Payments.MAX_ID_BYTES + 32;
 
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
@@ -108,6 +112,13 @@ public final class ImportBatch {
         advanceStreamTime(streamTimeMs);
     }
 
+    /** Adds the {@linkplain dev.attest.api.Handover#setPlan plan} of the next handover step. */
+    public void addPlan(String planId, long replayEndOffset) {
+        writeType(PLAN_ENTRY);
+        writeField(Objects.requireNonNull(Identifiers.encodeId(planId), planId));
+        Varints.writeLong(replayEndOffset, buffer);
+    }
+
     /** Removes the entries, and keeps the memory. */
     public void clear() {
         buffer.position(1);
@@ -145,6 +156,10 @@ public final class ImportBatch {
                 if (type == HANDOVER_ENTRY) {
                     visitor.visitHandover(
                             Varints.readLong(input), Varints.readLong(input), Varints.readLong(input) != 0);
+                    continue;
+                }
+                if (type == PLAN_ENTRY) {
+                    visitor.visitPlan(new String(readField(input), UTF_8), Varints.readLong(input));
                     continue;
                 }
                 if (type == PROPERTY_ENTRY) {
@@ -190,8 +205,11 @@ public final class ImportBatch {
 
     private void startEntry(byte type, byte[] merchant, byte[] field) {
         writeType(type);
-        Varints.writeLong(merchant.length, buffer);
-        buffer.put(merchant);
+        writeField(merchant);
+        writeField(field);
+    }
+
+    private void writeField(byte[] field) {
         Varints.writeLong(field.length, buffer);
         buffer.put(field);
     }

@@ -6,6 +6,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public record ImportLedger(
         long markerOffset, long refusedOffset, String refusal, SortedMap<String, String> properties) {
     /** The store that holds the ledger. */
     public static final String STORE_NAME = "imported-totals";
+
+    /** The value that removes a property. Release 0.3.0 stores it instead. */
+    public static final String REMOVED = "/";
 
     private static final byte FORMAT_VERSION = 1;
     private static final String DEFERRED_TIME_PROPERTY = "deferred-time";
@@ -58,7 +62,7 @@ public record ImportLedger(
     }
 
     ImportLedger withDeferredTimeMs(long timeMs) {
-        return withProperty(DEFERRED_TIME_PROPERTY, Long.toString(Math.max(timeMs, getDeferredTimeMs())));
+        return withProperties(Map.of(DEFERRED_TIME_PROPERTY, Long.toString(Math.max(timeMs, getDeferredTimeMs()))));
     }
 
     byte[] encodeValue() {
@@ -86,9 +90,10 @@ public record ImportLedger(
         return new ImportLedger(markerOffset, offset, cause, properties);
     }
 
-    ImportLedger withProperty(String name, String value) {
+    ImportLedger withProperties(Map<String, String> changes) {
         SortedMap<String, String> updated = new TreeMap<>(properties);
-        updated.put(name, value);
+        updated.putAll(changes);
+        updated.values().removeIf(REMOVED::equals);
         return new ImportLedger(markerOffset, refusedOffset, refusal, updated);
     }
 }

@@ -12,7 +12,9 @@ import dev.attest.api.WindowedSetSpec;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -42,6 +44,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final PartitionCheck partitionCheck;
     private final Predicate<byte[]> hasTotal;
     private final List<Runnable> additions = new ArrayList<>();
+    private final Map<String, String> properties = new HashMap<>();
     private final TaskContext task;
     private final long windowSeconds;
     private long batchOffset;
@@ -86,6 +89,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
             }
             updateLedger(ledger -> ledger.withMarkerOffset(batchOffset));
         }
+        properties.clear();
         deferredTimeMs = 0;
         latestRefusedIdMs = -1;
         ImportBatch.visitEntries(record.requireValue(), this);
@@ -95,6 +99,9 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                     "IDs with timestamps up to " + Instant.ofEpochMilli(latestRefusedIdMs)
                             + " were not added, because that time has expired under a former, shorter window. Give them a"
                             + " timestamp inside that window, from which they then expire, or remove them, and run the import again");
+        }
+        if (!properties.isEmpty()) {
+            updateLedger(ledger -> ledger.withProperties(properties));
         }
         if (deferredTimeMs > 0) {
             updateLedger(ledger -> ledger.withDeferredTimeMs(deferredTimeMs));
@@ -159,7 +166,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     @Override
     public void visitProperty(String name, String value) {
-        updateLedger(ledger -> ledger.withProperty(name, value));
+        properties.put(name, value);
     }
 
     private void updateTotal(byte[] merchant, byte[] currency, UnaryOperator<ImportedTotal> update) {
@@ -200,6 +207,11 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         importedTotals.put(
                 key,
                 update.apply(ImportLedger.decodeValue(importedTotals.get(key))).encodeValue());
+    }
+
+    @Override
+    public void visitPlan(String planId, long replayEndOffset) {
+        handover.setPlan(planId, replayEndOffset);
     }
 
     /** A replay must not begin on an incomplete snapshot. */

@@ -15,6 +15,9 @@ public final class PaymentResults {
     public static final Set<String> STORE_NAMES =
             Set.of("seen-ids", Payments.TOTALS.name(), Payments.IMPORTED_TOTALS.name());
 
+    /** The store that every accepted payment changes. */
+    public static final String TOTALS_STORE_NAME = Payments.TOTALS.name();
+
     /** Matches each value of {@link ResultWriter}. The group {@code removed} matches an operator's rejection. */
     public static final Pattern RESULT_PATTERN = Pattern.compile(
             "\\{\"status\":\"(?:(?<duplicate>duplicate)|\\w+)\",(?:\"payment_id\":\"(?<id>.*)\",\"currency\":\"\\w+\",\"total_minor\":-?\\d+,\"payment_count\":-?\\d+"

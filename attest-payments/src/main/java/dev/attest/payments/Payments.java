@@ -68,7 +68,10 @@ public final class Payments {
                 .addInput(
                         payments,
                         awaitsHandover ? InputMode.HELD : InputMode.MERGED,
-                        task -> new PaymentProcessor(task, seenIds, results, task.getHandover(payments)))
+                        task -> new PaymentProcessor(
+                                task,
+                                new SeenIds(task, seenIds),
+                                new ResultOutput(task, task.getOutput(results), task.getHandover(payments))))
                 .addInput(
                         IMPORTS,
                         InputMode.PRIORITY,

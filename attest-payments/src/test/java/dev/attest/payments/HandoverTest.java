@@ -1,5 +1,6 @@
 package dev.attest.payments;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
@@ -10,12 +11,15 @@ import dev.attest.testkit.TestDriver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 
 class HandoverTest {
     private static final Topic<String, String> INPUT = Topic.of("payments", Serdes.String(), Serdes.String());
     private static final Topic<String, String> OUTPUT = Topic.of("results", Serdes.String(), Serdes.String());
+
+    private static final String PAYMENT = "{\"payment_id\":\"p\",\"amount_minor\":1,\"currency\":\"EUR\"}";
 
     private final TestDriver driver = new TestDriver(createApplication(true));
 
@@ -72,6 +76,66 @@ class HandoverTest {
         started.send(INPUT, "m", "{}", 0);
 
         assertThat(started.readOutput(OUTPUT)).hasSize(1);
+    }
+
+    @Test
+    void importWaitsForTheEndOfAPlannedReplay() {
+        sendPayments(0, 3);
+        driver.send(Payments.IMPORTS, null, encodePlannedHandover(0, true, 3), 0);
+        ImportBatch ids = new ImportBatch();
+        ids.addId("m".getBytes(UTF_8), "p2".getBytes(UTF_8), 0);
+        ids.addId("m".getBytes(UTF_8), "p3".getBytes(UTF_8), 0);
+        driver.send(Payments.IMPORTS, ImportMarker.createOpening(1, 0).encodeKey(), ids.toByteArray(), 0);
+        driver.processInput();
+        sendPayments(3, 4);
+
+        assertThat(readStatuses(driver)).containsExactly("accepted", "accepted", "accepted", "duplicate");
+    }
+
+    @Test
+    void longerWindowAppliesExactlyFromTheEndOfAPlannedReplay() {
+        for (int day : List.of(0, 8, 16)) {
+            driver.send(
+                    INPUT,
+                    "m",
+                    PAYMENT,
+                    Payments.MIN_PLAUSIBLE_TIMESTAMP_MS + Duration.ofDays(day).toMillis());
+        }
+        driver.send(Payments.IMPORTS, null, encodePlannedHandover(0, false, 0), 0);
+        driver.processInput();
+        driver.crashAndUpgrade(Payments.createApplication(INPUT.name(), OUTPUT.name(), Duration.ofDays(30)));
+        driver.send(Payments.IMPORTS, null, encodePlannedHandover(0, true, 2), 0);
+
+        assertThat(readStatuses(driver)).containsExactly("accepted", "accepted", "duplicate");
+    }
+
+    @Test
+    void otherPartitionerAppliesExactlyFromTheEndOfAPlannedReplay() {
+        Function<Partitioner, Application> versions = partitioner ->
+                Payments.createApplication(INPUT.name(), OUTPUT.name(), Duration.ofDays(7), partitioner, true);
+        TestDriver partitioned = new TestDriver(versions.apply(Partitioner.MURMUR2), 2);
+        int wrongPartition = 1 - Partitioner.MURMUR2.selectPartition("m".getBytes(UTF_8), 2);
+        partitioned.sendToPartition(INPUT, wrongPartition, "m", PAYMENT, 0);
+        partitioned.sendToPartition(INPUT, wrongPartition, "m", PAYMENT, 0);
+        partitioned.sendToPartition(Payments.IMPORTS, wrongPartition, null, encodePlannedHandover(0, false, 0), 0);
+        partitioned.processInput();
+        partitioned.crashAndUpgrade(versions.apply(Partitioner.ANY));
+        partitioned.sendToPartition(Payments.IMPORTS, wrongPartition, null, encodePlannedHandover(0, true, 1), 0);
+
+        assertThat(readStatuses(partitioned)).containsExactly("rejected", "accepted");
+    }
+
+    private static List<String> readStatuses(TestDriver source) {
+        return source.readOutput(OUTPUT).stream()
+                .map(result -> result.requireValue().split("\"", -1)[3])
+                .toList();
+    }
+
+    private static byte[] encodePlannedHandover(long endOffset, boolean isFinal, long replayEndOffset) {
+        ImportBatch batch = new ImportBatch();
+        batch.addPlan("plan", replayEndOffset);
+        batch.addHandover(0, endOffset, isFinal, 0);
+        return batch.toByteArray();
     }
 
     private static Application createApplication(boolean awaitsHandover) {

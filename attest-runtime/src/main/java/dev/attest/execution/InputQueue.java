@@ -32,6 +32,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private Runnable handoverCheck = () -> {};
     private Runnable useListener = () -> {};
     private @Nullable ReplayedResults replayedResults;
+    private @Nullable PlannedReplay plannedReplay;
     private FetchedRecords records = FetchedRecords.EMPTY;
     private int index;
     /** The position before {@link #records}; {@link LogReader#EARLIEST} until the first batch of a new input. */
@@ -139,6 +140,20 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     @Override
+    public void setPlan(String planId, long replayEndOffset) {
+        useListener.run();
+        getPlannedReplay().proposePlan(planId, replayEndOffset);
+    }
+
+    void setPlannedReplay(PlannedReplay replay) {
+        plannedReplay = replay;
+    }
+
+    PlannedReplay getPlannedReplay() {
+        return Objects.requireNonNull(plannedReplay, "the queue fetches no input");
+    }
+
+    @Override
     public boolean isReplayed(long offset) {
         useListener.run();
         return offset < handover.endOffset();
@@ -172,6 +187,11 @@ final class InputQueue implements Handover, AutoCloseable {
         context.wakeup().run();
     }
 
+    /** Returns whether a {@link PlannedReplay} is in progress, or can begin. */
+    boolean mayHavePlannedReplay() {
+        return plannedReplay != null && (!handover.isFinal() || plannedReplay.isReplaying());
+    }
+
     /** Returns whether the next offset is replayed and below {@code endOffset}. */
     boolean isReplayingBelow(long endOffset) {
         return getNextOffset() < Math.min(endOffset, handover.endOffset());
@@ -194,6 +214,9 @@ final class InputQueue implements Handover, AutoCloseable {
         HandoverState previous = handover;
         handover = previous.advanceTo(update);
         hasHandoverChanged |= !handover.equals(previous);
+        if (!previous.isFinal()) {
+            getPlannedReplay().adoptPlan();
+        }
         if (previous.equals(HandoverState.HELD)) {
             batchStart = new InputPosition(handover.startOffset(), NO_EPOCH);
             batchEnd = batchStart;
@@ -306,6 +329,7 @@ final class InputQueue implements Handover, AutoCloseable {
     boolean hasMovedSinceMark() {
         return getPosition().offset() != markedOffset
                 || hasHandoverChanged
+                || (plannedReplay != null && plannedReplay.hasChanged())
                 || (freshness != null && freshness.hasChanged());
     }
 

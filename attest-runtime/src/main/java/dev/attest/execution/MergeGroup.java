@@ -13,6 +13,7 @@ final class MergeGroup {
     private final InputRunner<?, ?>[] inputs;
     private final PriorityGate[] gates;
     private final @Nullable ReplayGate replayGate;
+    private final PlannedReplay[] plannedReplays;
     private @Nullable PendingAnswerException wait;
     private long waitStartMs;
 
@@ -29,6 +30,13 @@ final class MergeGroup {
         }
         gates = allGates.toArray(new PriorityGate[0]);
         replayGate = ReplayGate.createGate(allInputs);
+        List<PlannedReplay> replays = new ArrayList<>();
+        for (InputRunner<?, ?> input : allInputs) {
+            if (input.getQueue().mayHavePlannedReplay()) {
+                replays.add(input.getQueue().getPlannedReplay());
+            }
+        }
+        plannedReplays = replays.toArray(new PlannedReplay[0]);
     }
 
     static List<MergeGroup> createGroups(List<InputRunner<?, ?>> inputs) {
@@ -66,7 +74,14 @@ final class MergeGroup {
         if (replayGate != null) {
             replayGate.checkReplay();
         }
-        return earliest != null && pollGates(earliest) ? earliest : null;
+        boolean defersPriority = false;
+        for (PlannedReplay replay : plannedReplays) {
+            defersPriority |= replay.pollFinalReplay();
+            if (replay.needsRestart()) {
+                return null;
+            }
+        }
+        return earliest != null && pollGates(earliest, defersPriority) ? earliest : null;
     }
 
     /** Returns whether a record of a repartition topic waits for this group, or could. */
@@ -107,9 +122,12 @@ final class MergeGroup {
         return replayGate != null && replayGate.isActive();
     }
 
-    private boolean pollGates(InputRunner<?, ?> input) {
+    private boolean pollGates(InputRunner<?, ?> input, boolean defersPriority) {
         if (isReplayActive()) {
             return Objects.requireNonNull(replayGate).admitFirstRecord(input);
+        }
+        if (defersPriority) {
+            return input.getMode() != InputMode.PRIORITY;
         }
         boolean isAdmitted = true;
         for (PriorityGate gate : gates) {

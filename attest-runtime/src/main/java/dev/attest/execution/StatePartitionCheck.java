@@ -54,7 +54,7 @@ final class StatePartitionCheck implements PartitionCheck {
             ExecutionContext context) {
         Map<String, String> attributes = context.progress().attributes();
         queries = context.queries();
-        configured = binding.partitioner();
+        configured = InputPhase.selectPartitioner(context, binding.partitioner());
         this.scope = scope;
         this.partitionCount = partitionCount;
         evidence = new PartitionerEvidence(ATTRIBUTE_NAME, scope.getPartition(), partitionCount);

@@ -73,7 +73,7 @@ final class TaskExecution implements Execution {
         clock = context.clock();
         queries = context.queries();
         drainedProgress = context.progress();
-        scope = new TaskScope(application, topics, definitions, context);
+        scope = new TaskScope(application, topics, InputPhase.applyWindows(context.progress(), definitions), context);
         String deadLetterTopic = application.deadLetterTopic();
         DeadLetters deadLetters = deadLetterTopic == null
                 ? null
@@ -92,6 +92,7 @@ final class TaskExecution implements Execution {
             String topic = binding.topic().resolveName(topics.applicationId());
             boolean isMerged = isOrdered || (binding.mode() == InputMode.MERGED && mergedCount > 1);
             InputQueue queue = new InputQueue(topic, binding, isMerged, context);
+            queue.setPlannedReplay(new PlannedReplay(queue, application, definitions, context));
             scope.addHandover(topic, queue);
             var checks =
                     new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());
@@ -234,6 +235,16 @@ final class TaskExecution implements Execution {
     }
 
     @Override
+    public boolean needsRestart() {
+        for (InputRunner<?, ?> input : inputs) {
+            if (input.getQueue().getPlannedReplay().needsRestart()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
     public boolean hasFailingFetch() {
         for (InputRunner<?, ?> input : inputs) {
             if (input.getQueue().hasFailingFetch()) {
@@ -265,7 +276,10 @@ final class TaskExecution implements Execution {
 
     @Override
     public Staged drain() {
-        drainedProgress = tables.saveAttributes(getProgress());
+        drainedProgress = tables.saveAttributes(getProgress()).withFields(drainedProgress.fields());
+        for (InputRunner<?, ?> input : inputs) {
+            drainedProgress = input.getQueue().getPlannedReplay().saveField(drainedProgress);
+        }
         hasUndrainedWork = false;
         inputs.forEach(input -> input.getQueue().markPosition());
         return new Staged(scope.getOutputs().drainRecords(), drainedProgress);

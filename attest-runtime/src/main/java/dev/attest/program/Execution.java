@@ -81,4 +81,9 @@ public interface Execution extends AutoCloseable {
     /** Closes the input cursors. Never throws. */
     @Override
     void close();
+
+    /** Returns whether it processes no further record, because a new execution must follow the commit of its staged work. */
+    default boolean needsRestart() {
+        return false;
+    }
 }

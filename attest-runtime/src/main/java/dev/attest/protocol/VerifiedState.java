@@ -2,6 +2,7 @@ package dev.attest.protocol;
 
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.execution.InputPhase;
 import dev.attest.log.LogDescription;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
@@ -55,7 +56,9 @@ public final class VerifiedState {
                     + last.header().rebuildStart().sequence() + ", where a rebuild starts");
         }
 
-        this.definitions = definitions;
+        this.definitions = last == null
+                ? definitions
+                : InputPhase.applyWindows(last.header().progress(), definitions);
         this.logStart = logStart;
         this.description = description;
         evidence.checkResult();
@@ -64,7 +67,7 @@ public final class VerifiedState {
         timelineFields = InputProgress.INITIAL
                 .withField(Timeline.FIELD, barrier.startTimeline(last == null ? null : last.header()))
                 .fields();
-        buffer = store.openWriteBuffer(definitions);
+        buffer = store.openWriteBuffer(this.definitions);
     }
 
     public SessionClaim getClaim() {

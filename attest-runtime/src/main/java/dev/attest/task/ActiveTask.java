@@ -253,7 +253,7 @@ final class ActiveTask implements Participant {
         }
     }
 
-    /** Returns whether the changelog seems truncated and cannot be repaired, which only a new barrier can prove, or a new feature level adds a store. */
+    /** Returns whether the changelog seems truncated and cannot be repaired, which only a new barrier can prove, a new feature level adds a store, or the execution has ended. */
     boolean needsVerification() {
         FeatureLevel latest = context.ownership().control().getFeatureLevel();
         if (latest != level) {
@@ -261,7 +261,9 @@ final class ActiveTask implements Participant {
             lacksInternalStore =
                     !internalStores.containsAll(context.program().listInternalStores(level, InputProgress.INITIAL));
         }
-        return lacksInternalStore || (repair.isActive() && !repair.canWriteSnapshot());
+        return lacksInternalStore
+                || (execution.needsRestart() && pollLastCommit())
+                || (repair.isActive() && !repair.canWriteSnapshot());
     }
 
     private boolean processSlice() {

@@ -14,6 +14,7 @@ import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.io.LocalFileSystem;
 import dev.attest.store.kv.KeyValueTable;
 import dev.attest.store.set.WindowedSetFactory;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,17 @@ public final class KeyValueReplay implements StateReader {
         KeyValueReplay replay = new KeyValueReplay();
         replay.apply(commit);
         return replay.state.getKeyValueStore(storeName).get(key);
+    }
+
+    /** Returns the digest of the key-value store {@code storeName} after {@code commit}, if that commit states it. */
+    public static OptionalLong findDigest(CommittedRecord commit, String storeName) {
+        EncodedCommitRecord record = (EncodedCommitRecord) commit.record();
+        return record.getSections().stream()
+                .filter(section ->
+                        !record.isContinued() && section.definition().name().equals(storeName))
+                .mapToLong(section ->
+                        KeyValueTable.readSummary(section.openReader()).digest())
+                .findFirst();
     }
 
     /** Returns whether {@code commit} itself adds {@code member} of {@code key} to a windowed set. */
