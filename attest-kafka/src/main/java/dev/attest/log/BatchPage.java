@@ -9,7 +9,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param batches can be empty although {@code nextOffset} is below {@code highWatermark}
  * @param nextOffset the offset at which a scan continues
- * @param decoder gives the records of each of the transactional {@code batches}
+ * @param decoder gives the records of each of the {@code batches} that is no marker
  */
 public record BatchPage(
         List<BatchHeader> batches,
@@ -21,7 +21,7 @@ public record BatchPage(
         this(batches, nextOffset, highWatermark, batch -> List.of());
     }
 
-    /** Decodes a transactional batch of this page, or throws a {@link LogException}. */
+    /** Decodes a batch of this page that is no marker, or throws a {@link LogException}. */
     public List<ConsumerRecord<byte[], byte[]>> decodeRecords(BatchHeader batch) {
         return decoder.apply(batch);
     }

@@ -86,6 +86,11 @@ public interface Log extends AutoCloseable {
     /** Returns the last stable offset at an instant after the call began, never that of a deposed leader. */
     CompletableFuture<Long> getStableOffset(TopicPartition partition);
 
+    /** Like {@link #getStableOffset}, but with one request, which a deposed leader can answer. */
+    default CompletableFuture<Long> getReportedStableOffset(TopicPartition partition) {
+        return getStableOffset(partition);
+    }
+
     /** Like {@link #getStableOffset}, for the high watermark. */
     CompletableFuture<Long> getHighWatermark(TopicPartition partition);
 
@@ -144,6 +149,11 @@ public interface Log extends AutoCloseable {
 
     /** Fetches once with {@code read_uncommitted}, from the batch that holds {@code offset}. Deleted offsets are skipped. */
     CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset);
+
+    /** Like {@link #readBatches(TopicPartition, long)}. {@code maxBytes} is a hint, which the first batch can exceed. */
+    default CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset, int maxBytes) {
+        return readBatches(partition, offset);
+    }
 
     /**
      * Finds the elections after leader epoch {@code sinceEpoch}. A log can lose its tail only at an election. Of those at

@@ -35,7 +35,7 @@ public record Barrier(UUID nonce, long claimOffset, UUID sessionId, int controlE
 
     /** Returns null for any other record, and for a barrier of 0.1.0 or 0.2.0, which ends after {@code claimOffset}. */
     static @Nullable Barrier decodeRecord(ConsumerRecord<byte[], byte[]> record) {
-        if (!Arrays.equals(record.key(), KEY) || record.value() == null) {
+        if (!isBarrier(record) || record.value() == null) {
             return null;
         }
         try {
@@ -44,6 +44,10 @@ public record Barrier(UUID nonce, long claimOffset, UUID sessionId, int controlE
         } catch (StoreException e) {
             return null;
         }
+    }
+
+    public static boolean isBarrier(ConsumerRecord<byte[], byte[]> record) {
+        return Arrays.equals(record.key(), KEY);
     }
 
     boolean matches(ConsumerRecord<byte[], byte[]> record) {

@@ -8,6 +8,7 @@ import dev.attest.store.CommittedRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -49,6 +50,11 @@ public interface Participant {
     /** Returns null unless a share with records in {@code outputs} needs a {@link WriteReceipt}. */
     default WriteReceipt.@Nullable Origin findReceiptOrigin(Set<TopicPartition> outputs) {
         return null;
+    }
+
+    /** Follows {@link #seal} of a share with records in {@code outputs}, and returns its {@link TaskOutputs#minOffsets}. */
+    default Map<TopicPartition, Long> beginWrites(Set<TopicPartition> outputs) {
+        return Map.of();
     }
 
     /** Returns the changelog offset at which the last share's {@link dev.attest.log.GapCheck} starts, or -1 if it needs none. */

@@ -68,7 +68,8 @@ final class Transaction {
                             getChangelog(share),
                             recordCounts,
                             List.of(),
-                            participant.findReceiptOrigin(recordCounts.keySet())));
+                            participant.findReceiptOrigin(recordCounts.keySet()),
+                            participant.beginWrites(recordCounts.keySet())));
                 }
                 long gapStartOffset = participant.findGapStartOffset();
                 if (gapStartOffset >= 0) {

@@ -53,7 +53,8 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
         PARTITIONER_PENDING(21, false),
         UPGRADE_PENDING(25, false),
         CLOCK_DISAGREEMENT(27, false),
-        STAGE_PENDING(31, false);
+        STAGE_PENDING(31, false),
+        OPEN_OUTPUT_TRANSACTION(32, false);
 
         private final int code;
         private final boolean canBeLocal;

@@ -306,6 +306,13 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Long> getReportedStableOffset(TopicPartition partition) {
+        return Futures.translateFailure(
+                "find the last stable offset of " + partition,
+                () -> OffsetLookup.LAST_STABLE.getOffset(requests, partition));
+    }
+
+    @Override
     public CompletableFuture<Long> getHighWatermark(TopicPartition partition) {
         return Futures.translateFailure(
                 "find the high watermark of " + partition,
@@ -432,10 +439,15 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset) {
+        return readBatches(partition, offset, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset, int maxBytes) {
         return Futures.translateFailure(
                 "read " + partition + " at offset " + offset,
                 () -> Futures.ignoreError(
-                                BatchLookup.readBatches(requests, new BatchLookup.Query(partition, offset)),
+                                BatchLookup.readBatches(requests, new BatchLookup.Query(partition, offset, maxBytes)),
                                 OffsetOutOfRangeException.class)
                         .thenCompose(page -> page.map(CompletableFuture::completedFuture)
                                 .orElseGet(() -> getOffsets(partition)

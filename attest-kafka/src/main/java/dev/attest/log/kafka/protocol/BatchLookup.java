@@ -32,8 +32,12 @@ import org.apache.kafka.common.requests.FetchResponse;
 public enum BatchLookup implements RequestType<BatchLookup.Query, BatchPage> {
     INSTANCE;
 
-    /** The start of a fetch. */
-    public record Query(TopicPartition partition, long offset) {}
+    /** The start and the size of a fetch. */
+    public record Query(TopicPartition partition, long offset, int maxBytes) {
+        public Query(TopicPartition partition, long offset) {
+            this(partition, offset, MAX_PARTITION_BYTES);
+        }
+    }
 
     /** The last version that has topic names. */
     private static final short FETCH_VERSION = 12;
@@ -70,7 +74,7 @@ public enum BatchLookup implements RequestType<BatchLookup.Query, BatchPage> {
                             Uuid.ZERO_UUID,
                             query.offset(),
                             FetchRequest.INVALID_LOG_START_OFFSET,
-                            MAX_PARTITION_BYTES,
+                            Math.min(query.maxBytes(), MAX_PARTITION_BYTES),
                             Optional.empty()));
         }
         return FetchRequest.Builder.forConsumer(FETCH_VERSION, /* maxWait= */ 0, /* minBytes= */ 0, partitions)
@@ -106,7 +110,7 @@ public enum BatchLookup implements RequestType<BatchLookup.Query, BatchPage> {
                                                 batch.iterator().next())
                                         .coordinatorEpoch()
                                 : -1));
-                if (kind == BatchHeader.Kind.TRANSACTIONAL) {
+                if (!batch.isControlBatch()) {
                     // The response's buffer is reused.
                     byte[] bytes = new byte[batch.sizeInBytes()];
                     batch.writeTo(ByteBuffer.wrap(bytes));
