@@ -1,4 +1,6 @@
 package dev.attest.testkit.simulation;
+import dev.attest.log.TransactionId;
+import java.util.LinkedHashMap;
 
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -59,10 +61,11 @@ public final class SimulatedCluster {
     private final Scheduler scheduler;
     private final List<SimulatedPeerNetwork> peerNetworks = new ArrayList<>();
     private String clusterId;
-    private final Map<String, Topic> topics = new HashMap<>();
-    private final Map<UUID, TransactionalId> transactionalIds = new HashMap<>();
+    private final Map<String, Topic> topics = new LinkedHashMap<>();
+    private final Map<UUID, TransactionalId> transactionalIds = new LinkedHashMap<>();
     private final Set<Long> forgottenProducerIds = new HashSet<>();
-    private final Map<TopicPartition, PublishedOffset> groupOffsets = new HashMap<>();
+    private final SimulatedOffsetLog offsetLog = new SimulatedOffsetLog();
+    private final Set<SimulatedTransaction> foreignTransactions = new HashSet<>();
     private boolean isStateFlagSet;
     private @Nullable Route stateFlagRoute;
     private long nextProducerId;
@@ -124,12 +127,12 @@ public final class SimulatedCluster {
 
     public void addPartition(String topic) {
         List<SimulatedPartition> partitions = getTopic(topic).partitions();
-        partitions.add(new SimulatedPartition(scheduler, new TopicPartition(topic, partitions.size())));
+        partitions.add(new SimulatedPartition(this, new TopicPartition(topic, partitions.size())));
     }
 
     public void deleteTopic(String name) {
         Topic deleted = topics.remove(name);
-        groupOffsets.keySet().removeIf(partition -> partition.topic().equals(name));
+        offsetLog.deleteOffsets(partition -> partition.topic().equals(name));
         if (deleted != null) {
             deleted.partitions().forEach(SimulatedPartition::notifyWaiters);
         }
@@ -158,7 +161,34 @@ public final class SimulatedCluster {
 
     /** Like {@link #beginTransaction()}, for a producer that has {@code producerId}. */
     public SimulatedTransaction beginTransaction(long producerId) {
-        return new SimulatedTransaction(this, null, producerId, 0);
+        foreignTransactions.removeIf(SimulatedTransaction::isComplete);
+        SimulatedTransaction transaction = new SimulatedTransaction(this, null, new TransactionId(producerId, 0), () -> {});
+        foreignTransactions.add(transaction);
+        return transaction;
+    }
+
+    /** Returns every partition of every topic. */
+    public List<SimulatedPartition> listPartitions() {
+        return topics.values().stream().flatMap(topic -> topic.partitions().stream()).toList();
+    }
+
+    /** Returns the open transactions of {@code partition} that no coordinator ends, as {@code kafka-transactions find-hanging} does. */
+    public List<TransactionId> findHangingTransactions(SimulatedPartition partition) {
+        return partition.listOpenTransactions().stream()
+                .filter(open -> transactionalIds.values().stream()
+                        .noneMatch(id -> id.getKafkaProducerId() == open.producerId() && id.hasPendingMarker(partition)))
+                .filter(open -> foreignTransactions.stream()
+                        .noneMatch(foreign -> foreign.getId().equals(open) && foreign.hasPendingMarker(partition)))
+                .toList();
+    }
+
+    /**
+     * Removes the state flag and each transactional ID without an incomplete transaction, as {@code
+     * transactional.id.expiration.ms} does. Their producers are fenced, and no coordinator knows their producer IDs.
+     */
+    public void expireTransactionalIds() {
+        transactionalIds.values().forEach(TransactionalId::expire);
+        isStateFlagSet = false;
     }
 
     /** Describes those of {@code names} that exist. */
@@ -183,7 +213,11 @@ public final class SimulatedCluster {
 
     /** Returns the mutable offsets of the application's consumer group. */
     public Map<TopicPartition, PublishedOffset> getGroupOffsets() {
-        return groupOffsets;
+        return offsetLog.getOffsets();
+    }
+
+    public SimulatedOffsetLog getOffsetLog() {
+        return offsetLog;
     }
 
     public boolean isStateFlagSet() {

@@ -121,7 +121,7 @@ public final class SimulatedLog implements Log {
         return callThen(
                 id.getRoute(),
                 id::initializeProducer,
-                epoch -> new SimulatedWriter(cluster, connection, id, epoch, closeActions));
+                producer -> new SimulatedWriter(cluster, connection, id, producer, closeActions));
     }
 
     @Override
@@ -217,7 +217,7 @@ public final class SimulatedLog implements Log {
     @Override
     public void publishOffsets(Map<TopicPartition, PublishedOffset> offsets) {
         connection.call(GROUP_ROUTE, DELIVERY_TIMEOUT_MS, () -> {
-            cluster.getGroupOffsets().putAll(offsets);
+            cluster.getOffsetLog().commitOffsets(offsets);
             return true;
         });
     }

@@ -32,36 +32,64 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a {@link SimulatedCluster}: records, transaction markers and the last stable offset. */
 public final class SimulatedPartition {
-    /** A record, or the marker of {@code transaction} if {@code record} is null. */
+    /** A producer's batches between two of its markers. After a lost marker, they are those of several transactions. */
+    private static final class BatchGroup {
+        final long firstOffset;
+
+        /** The kind of the next marker, or null before it. */
+        BatchHeader.@Nullable Kind decision;
+
+        boolean isDescribedAsPlain;
+
+        BatchGroup(long firstOffset) {
+            this.firstOffset = firstOffset;
+        }
+    }
+
+    /** What the leader derives from a producer's batches. */
+    private record ProducerState(int epoch, int nextSequence, @Nullable BatchGroup openGroup) {
+        static final ProducerState UNKNOWN = new ProducerState(-1, 0, null);
+    }
+
+    /**
+     * A batch of one record, or a marker if {@code record} is null.
+     *
+     * @param group the group that a transactional record belongs to, or that a marker decides
+     * @param previousState the state of the producer before this entry
+     */
     private record Entry(
-            long offset,
+            BatchHeader header,
             int leaderEpoch,
             long appendTimeMs,
             @Nullable ConsumerRecord<byte[], byte[]> record,
-            @Nullable SimulatedTransaction transaction) {}
+            @Nullable BatchGroup group,
+            ProducerState previousState) {
+        long offset() {
+            return header.baseOffset();
+        }
+    }
 
     private static final int MAX_PAGE_BATCH_COUNT = 256;
 
+    private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final TopicPartition name;
     private final List<Entry> entries = new ArrayList<>();
-    private final Map<SimulatedTransaction, Long> firstUnstableOffsets = new LinkedHashMap<>();
+    private final Map<Long, ProducerState> producerStates = new HashMap<>();
+
+    /** The producer ID of each group without a marker, by its first offset. */
+    private final NavigableMap<Long, Long> openProducerIds = new TreeMap<>();
+
     private final NavigableMap<Integer, Long> epochStartOffsets = new TreeMap<>();
-
-    /** These transactions stay decided, so their remaining batches are described as not transactional. */
-    private final Set<@Nullable SimulatedTransaction> lostMarkers = new HashSet<>();
-
-    /** The markers that follow an opposite one of the same transaction, and so decide nothing, by offset. */
-    private final NavigableMap<Long, BatchHeader> secondMarkers = new TreeMap<>();
-
     private List<Runnable> waiters = new ArrayList<>();
     private long startOffset;
     private long endOffset;
     private int leaderEpoch;
     private int outageCount;
 
-    SimulatedPartition(Scheduler scheduler, TopicPartition name) {
-        this.scheduler = scheduler;
+    SimulatedPartition(SimulatedCluster cluster, TopicPartition name) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
         this.name = name;
     }
 
@@ -75,9 +103,19 @@ public final class SimulatedPartition {
 
     /** Returns the first offset of the oldest transaction without a marker, or else the high watermark. */
     public long getLastStableOffset() {
-        return firstUnstableOffsets.isEmpty()
-                ? endOffset
-                : Math.max(startOffset, firstUnstableOffsets.values().iterator().next());
+        return openProducerIds.isEmpty() ? endOffset : Math.max(startOffset, openProducerIds.firstKey());
+    }
+
+    /** Returns the producers that have records without a marker, oldest first, each with its latest epoch. */
+    public List<TransactionId> listOpenTransactions() {
+        return openProducerIds.values().stream()
+                .map(producerId -> new TransactionId(producerId, getProducerState(producerId).epoch()))
+                .toList();
+    }
+
+    /** Returns the header of every batch from {@code offset} on. */
+    public List<BatchHeader> listBatchHeaders(long offset) {
+        return entries.subList(findIndex(offset), entries.size()).stream().map(Entry::header).toList();
     }
 
     /** Returns what a {@code read_committed} reader sees from {@code offset} on. */
@@ -110,16 +148,47 @@ public final class SimulatedPartition {
         notifyWaiters();
     }
 
-    /** Loses confirmed entries from {@code offset} on, as an unclean leader election does. */
-    public void loseTail(long offset) {
+    /** Starts a new leader epoch at the log end, as an election without a loss does. */
+    public void electLeader() {
+        epochStartOffsets.put(++leaderEpoch, endOffset);
+        notifyWaiters();
+    }
+
+    /**
+     * Elects a leader whose log ends at {@code offset}. It derives the producers' states from the remaining batches, so
+     * records that lose their marker are unstable until the next marker of the same producer ID, which decides them.
+     */
+    public void truncateTo(long offset) {
         endOffset = Math.max(startOffset, Math.min(endOffset, offset));
-        List<Entry> tail = entries.subList(findIndex(endOffset), entries.size());
-        tail.stream().filter(this::isFirstMarker).forEach(entry -> lostMarkers.add(entry.transaction()));
-        secondMarkers.tailMap(endOffset).clear();
-        tail.clear();
-        firstUnstableOffsets.values().removeIf(first -> first >= endOffset);
+        while (!entries.isEmpty() && entries.get(entries.size() - 1).offset() >= endOffset) {
+            Entry lost = entries.remove(entries.size() - 1);
+            if (lost.header().kind() != BatchHeader.Kind.PLAIN) {
+                setProducerState(lost.header().producerId(), lost.previousState());
+            }
+        }
         epochStartOffsets.replaceAll((epoch, start) -> Math.min(start, endOffset));
         electLeader();
+    }
+
+    /**
+     * Like {@link #truncateTo}, but records that lose their marker keep its decision and are described as not
+     * transactional, as in a copy that a {@code read_committed} reader has made up to {@code offset}.
+     */
+    public void loseTail(long offset) {
+        Set<Long> unstableOffsets = Set.copyOf(openProducerIds.keySet());
+        truncateTo(offset);
+        new TreeMap<>(openProducerIds).forEach((firstOffset, producerId) -> {
+            if (!unstableOffsets.contains(firstOffset)) {
+                ProducerState state = getProducerState(producerId);
+                Objects.requireNonNull(state.openGroup()).isDescribedAsPlain = true;
+                setProducerState(producerId, new ProducerState(state.epoch(), state.nextSequence(), null));
+            }
+        });
+    }
+
+    /** Aborts the records of {@code producerId} that have no marker, as {@code kafka-transactions abort} does. */
+    public void abortOpenTransaction(long producerId) {
+        appendMarker(new TransactionId(producerId, getProducerState(producerId).epoch()), /* isCommit= */ false, -1);
     }
 
     /**
@@ -128,37 +197,41 @@ public final class SimulatedPartition {
      * @return the equivalent of {@code kafka-transactions abort}
      */
     public Runnable loseLastMarker() {
-        Entry marker = findLastMarker();
-        SimulatedTransaction transaction = Objects.requireNonNull(marker.transaction());
-        loseTail(marker.offset());
-        lostMarkers.remove(transaction);
-        entries.stream()
-                .filter(entry -> transaction.equals(entry.transaction()))
-                .forEach(entry -> firstUnstableOffsets.putIfAbsent(transaction, entry.offset()));
-        return () -> {
-            transaction.abortPartition(name);
-            appendMarker(transaction);
-        };
+        BatchHeader marker = findLastMarker().header();
+        truncateTo(marker.baseOffset());
+        return () -> appendMarker(marker.getTransactionId(), /* isCommit= */ false, -1);
     }
 
     /** Like {@link #loseLastMarker}, but the coordinator also loses its commit decision, and aborts the transaction. */
     public void loseLastMarkerAndDecision() {
-        SimulatedTransaction transaction =
-                Objects.requireNonNull(findLastMarker().transaction());
-        loseLastMarker();
-        transaction.abortAfterLostDecision(name);
-        appendMarker(transaction);
+        BatchHeader marker = findLastMarker().header();
+        truncateTo(marker.baseOffset());
+        for (SimulatedPartition other : cluster.listPartitions()) {
+            if (other.listBatchHeaders(0).stream()
+                    .anyMatch(header -> header.kind() == BatchHeader.Kind.COMMIT
+                            && header.getTransactionId().equals(marker.getTransactionId()))) {
+                other.appendMarker(marker.getTransactionId(), /* isCommit= */ false, marker.coordinatorEpoch() + 1);
+            }
+        }
+        appendMarker(marker.getTransactionId(), /* isCommit= */ false, marker.coordinatorEpoch());
     }
 
     /** Like {@link #loseLastMarker}, but an abort marker of the same producer follows in this partition alone. */
     public void replaceLastMarkerWithAbort() {
-        Objects.requireNonNull(findLastMarker().transaction()).replaceCommitMarker(name);
+        Entry marker = findLastMarker();
+        Objects.requireNonNull(marker.group()).decision = BatchHeader.Kind.ABORT;
+        BatchHeader abort = createHeader(
+                marker.offset(), marker.header().getTransactionId(), BatchHeader.Kind.ABORT, -1, marker.header().coordinatorEpoch());
+        entries.set(
+                findIndex(marker.offset()),
+                new Entry(abort, marker.leaderEpoch(), marker.appendTimeMs(), null, marker.group(), marker.previousState()));
         electLeader();
     }
 
+    /** Ignores the markers that decide no record. */
     private Entry findLastMarker() {
         return entries.stream()
-                .filter(this::isFirstMarker)
+                .filter(entry -> entry.record() == null && entry.group() != null)
                 .reduce((first, second) -> second)
                 .orElseThrow();
     }
@@ -183,7 +256,7 @@ public final class SimulatedPartition {
     }
 
     ConsumerRecord<byte[], byte[]> append(
-            ProducerRecord<byte[], byte[]> source, @Nullable SimulatedTransaction transaction) {
+            ProducerRecord<byte[], byte[]> source, @Nullable TransactionId id) {
         ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>(
                 name.topic(),
                 name.partition(),
@@ -196,35 +269,79 @@ public final class SimulatedPartition {
                 source.value() == null ? null : source.value().clone(),
                 new RecordHeaders(source.headers().toArray()),
                 Optional.of(leaderEpoch));
-        if (transaction != null) {
-            firstUnstableOffsets.putIfAbsent(transaction, endOffset);
+        if (id == null) {
+            addEntry(new BatchHeader(endOffset, endOffset, -1, -1, BatchHeader.Kind.PLAIN), record, null);
+        } else {
+            int sequence = getNextSequence(id);
+            BatchGroup group = Objects.requireNonNullElseGet(
+                    getProducerState(id.producerId()).openGroup(), () -> new BatchGroup(endOffset));
+            addEntry(createHeader(endOffset, id, BatchHeader.Kind.TRANSACTIONAL, sequence, -1), record, group);
+            setProducerState(id.producerId(), new ProducerState(id.producerEpoch(), sequence + 1, group));
         }
-        addEntry(record, transaction);
         return record;
     }
 
-    void appendMarker(SimulatedTransaction transaction) {
-        firstUnstableOffsets.remove(transaction);
-        addEntry(null, transaction);
-    }
-
-    /** Appends a client's commit marker if the transaction with {@code id} is open in this partition. */
-    void restoreCommitMarker(TransactionId id) {
-        for (SimulatedTransaction transaction : List.copyOf(firstUnstableOffsets.keySet())) {
-            if (transaction.getId().equals(id)) {
-                transaction.recordRestoredMarker(name);
-                appendMarker(transaction);
-            }
+    /** Throws as the leader does for a batch with an old producer epoch, or one that follows lost batches. */
+    void validateBatch(TransactionId id, int sequence) {
+        int epoch = getProducerState(id.producerId()).epoch();
+        if (id.producerEpoch() < epoch || sequence != getNextSequence(id)) {
+            throw new LogException(
+                    name + " refuses sequence " + sequence + " of " + id + ": it has epoch " + epoch
+                            + " and expects sequence " + getNextSequence(id),
+                    null);
         }
     }
 
-    void appendSecondMarker(SimulatedTransaction transaction) {
-        secondMarkers.put(endOffset, transaction.createSecondMarker(name, endOffset));
-        addEntry(null, transaction);
+    /** Kafka 4.2 accepts a coordinator's marker with the current epoch only if the producer has no open records. */
+    boolean acceptsMarker(TransactionId markerId) {
+        ProducerState state = getProducerState(markerId.producerId());
+        return markerId.producerEpoch() > state.epoch()
+                || (markerId.producerEpoch() == state.epoch() && state.openGroup() == null);
     }
 
-    private boolean isFirstMarker(Entry entry) {
-        return entry.record() == null && !secondMarkers.containsKey(entry.offset());
+    /** Decides all records of the producer since its last marker, whatever their epochs. */
+    void appendMarker(TransactionId markerId, boolean isCommit, int coordinatorEpoch) {
+        BatchHeader.Kind kind = isCommit ? BatchHeader.Kind.COMMIT : BatchHeader.Kind.ABORT;
+        BatchGroup group = getProducerState(markerId.producerId()).openGroup();
+        if (group != null) {
+            group.decision = kind;
+        }
+        addEntry(createHeader(endOffset, markerId, kind, -1, coordinatorEpoch), null, group);
+        setProducerState(markerId.producerId(), new ProducerState(markerId.producerEpoch(), 0, null));
+    }
+
+    /** Appends a client's commit marker if the open records of its producer are those of the transaction with {@code id}. */
+    void restoreCommitMarker(TransactionId id) {
+        ProducerState state = getProducerState(id.producerId());
+        if (state.openGroup() == null) {
+            return;
+        }
+        boolean hasOtherEpoch = state.epoch() != id.producerEpoch()
+                || listBatchHeaders(state.openGroup().firstOffset).stream()
+                        .anyMatch(header -> header.producerId() == id.producerId() && header.producerEpoch() != id.producerEpoch());
+        if (hasOtherEpoch) {
+            throw new LogException("the open records of " + id + " in " + name + " include another epoch's", null);
+        }
+        appendMarker(id, /* isCommit= */ true, (int) cluster.getTransactionLog().getElectionCount());
+    }
+
+    private int getNextSequence(TransactionId id) {
+        ProducerState state = getProducerState(id.producerId());
+        return state.epoch() == id.producerEpoch() ? state.nextSequence() : 0;
+    }
+
+    private ProducerState getProducerState(long producerId) {
+        return producerStates.getOrDefault(producerId, ProducerState.UNKNOWN);
+    }
+
+    private void setProducerState(long producerId, ProducerState state) {
+        ProducerState previous = producerStates.put(producerId, state);
+        if (previous != null && previous.openGroup() != null) {
+            openProducerIds.remove(previous.openGroup().firstOffset);
+        }
+        if (state.openGroup() != null) {
+            openProducerIds.put(state.openGroup().firstOffset, producerId);
+        }
     }
 
     /** Throws if {@code position} is out of range, or lies past the end of its leader epoch. */
@@ -262,7 +379,7 @@ public final class SimulatedPartition {
     BatchPage readBatches(long offset) {
         List<BatchHeader> batches = entries.subList(findIndex(offset), entries.size()).stream()
                 .limit(MAX_PAGE_BATCH_COUNT)
-                .map(this::createBatchHeader)
+                .map(Entry::header)
                 .toList();
         long nextOffset = batches.isEmpty()
                 ? Math.max(offset, endOffset)
@@ -312,40 +429,25 @@ public final class SimulatedPartition {
         }
     }
 
-    private boolean isVisible(Entry entry) {
-        return entry.transaction() == null || entry.transaction().isCommitted(name);
+    private static boolean isVisible(Entry entry) {
+        return entry.group() == null || entry.group().decision == BatchHeader.Kind.COMMIT;
     }
 
-    private void addEntry(@Nullable ConsumerRecord<byte[], byte[]> record, @Nullable SimulatedTransaction transaction) {
-        entries.add(new Entry(endOffset++, leaderEpoch, scheduler.getMonotonicMs(), record, transaction));
-        notifyWaiters();
-    }
-
-    private void electLeader() {
-        epochStartOffsets.put(++leaderEpoch, endOffset);
+    private void addEntry(BatchHeader header, @Nullable ConsumerRecord<byte[], byte[]> record, @Nullable BatchGroup group) {
+        entries.add(new Entry(header, leaderEpoch, scheduler.getMonotonicMs(), record, group, getProducerState(header.producerId())));
+        endOffset++;
         notifyWaiters();
     }
 
     /** Returns the index of the first entry at or above {@code offset}. */
     private int findIndex(long offset) {
+        BatchHeader header = new BatchHeader(offset, offset, -1, -1, BatchHeader.Kind.PLAIN);
         int index = Collections.binarySearch(
-                entries, new Entry(offset, 0, 0, null, null), Comparator.comparingLong(Entry::offset));
+                entries, new Entry(header, 0, 0, null, null, ProducerState.UNKNOWN), Comparator.comparingLong(Entry::offset));
         return index >= 0 ? index : -index - 1;
     }
 
-    private BatchHeader createBatchHeader(Entry entry) {
-        if (entry.transaction() == null) {
-            return new BatchHeader(entry.offset(), entry.offset(), -1, -1, BatchHeader.Kind.PLAIN);
-        }
-        BatchHeader header = secondMarkers.getOrDefault(
-                entry.offset(), entry.transaction().createBatchHeader(name, entry.offset(), entry.record() == null));
-        return lostMarkers.contains(entry.transaction())
-                ? new BatchHeader(
-                        entry.offset(),
-                        entry.offset(),
-                        header.producerId(),
-                        header.producerEpoch(),
-                        BatchHeader.Kind.PLAIN)
-                : header;
+    private static BatchHeader createHeader(long offset, TransactionId id, BatchHeader.Kind kind, int sequence, int coordinatorEpoch) {
+        return new BatchHeader(offset, offset, id.producerId(), id.producerEpoch(), kind, sequence, coordinatorEpoch);
     }
 }

@@ -1,14 +1,10 @@
 package dev.attest.testkit.simulation;
 
-import dev.attest.log.BatchHeader;
 import dev.attest.log.TransactionId;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -17,67 +13,37 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** One transaction on the brokers. Its markers reach each partition separately and later. */
+/** One transaction as its coordinator knows it. Its markers reach each partition separately and later. */
 public final class SimulatedTransaction {
     private final SimulatedCluster cluster;
     private final @Nullable UUID sessionId;
-    private final long producerId;
-    private final int producerEpoch;
-    private final List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-    private final Set<SimulatedPartition> unmarkedPartitions = new LinkedHashSet<>();
-    private final Set<TopicPartition> committedPartitions = new HashSet<>();
-    private final Set<TopicPartition> restoredMarkers = new HashSet<>();
-    private final Map<TopicPartition, List<Long>> offsets = new HashMap<>();
+    private final TransactionId id;
+    private final Runnable onCompletion;
+    private final Set<SimulatedPartition> partitions = new LinkedHashSet<>();
+    private final Set<SimulatedPartition> unmarkedPartitions = new HashSet<>();
+
+    /** The records that the cluster's listener has not seen. */
+    private List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+
     private boolean isOpen = true;
+    private boolean isAbandoned;
+    private boolean isReloaded;
     private boolean hasDelayedMarker;
-    private int coordinatorEpoch;
     private Predicate<TopicPartition> hasSecondMarker = partition -> false;
 
-    SimulatedTransaction(SimulatedCluster cluster, @Nullable UUID sessionId, long producerId, int producerEpoch) {
+    /** {@code onCompletion} runs after the last marker. */
+    SimulatedTransaction(SimulatedCluster cluster, @Nullable UUID sessionId, TransactionId id, Runnable onCompletion) {
         this.cluster = cluster;
         this.sessionId = sessionId;
-        this.producerId = producerId;
-        this.producerEpoch = producerEpoch;
-    }
-
-    /** Describes this transaction's record or marker at {@code offset}. A marker has the next epoch, as on Kafka. */
-    BatchHeader createBatchHeader(TopicPartition partition, long offset, boolean isMarker) {
-        return isMarker
-                ? new BatchHeader(
-                        offset,
-                        offset,
-                        producerId,
-                        (hasDelayedMarker || restoredMarkers.contains(partition)) && isCommitted(partition)
-                                ? producerEpoch
-                                : producerEpoch + 1,
-                        isCommitted(partition) ? BatchHeader.Kind.COMMIT : BatchHeader.Kind.ABORT,
-                        -1,
-                        coordinatorEpoch)
-                : new BatchHeader(
-                        offset,
-                        offset,
-                        producerId,
-                        producerEpoch,
-                        BatchHeader.Kind.TRANSACTIONAL,
-                        Collections.binarySearch(offsets.getOrDefault(partition, List.of()), offset),
-                        -1);
-    }
-
-    /** Describes the marker of a later coordinator, which is the opposite of the first one in {@code partition}. */
-    BatchHeader createSecondMarker(TopicPartition partition, long offset) {
-        return new BatchHeader(
-                offset,
-                offset,
-                producerId,
-                producerEpoch + 1,
-                isCommitted(partition) ? BatchHeader.Kind.ABORT : BatchHeader.Kind.COMMIT,
-                -1,
-                coordinatorEpoch + 1);
+        this.id = id;
+        this.onCompletion = onCompletion;
     }
 
     /** Appends {@code record} to the open transaction and returns its offset. */
     public long append(ProducerRecord<byte[], byte[]> record) {
-        return append(cluster.routeRecord(record), record);
+        SimulatedPartition partition = cluster.routeRecord(record);
+        addPartition(partition);
+        return append(partition, record);
     }
 
     /** Commits the transaction unless it is already decided. */
@@ -90,43 +56,22 @@ public final class SimulatedTransaction {
         decide(partition -> true);
     }
 
+    /** Returns whether {@code partition} was not registered yet. */
+    boolean addPartition(SimulatedPartition partition) {
+        return partitions.add(partition);
+    }
+
     long append(SimulatedPartition partition, ProducerRecord<byte[], byte[]> record) {
-        if (!isOpen()) {
+        if (!isOpen) {
             throw new IllegalStateException("the transaction is decided");
         }
-        unmarkedPartitions.add(partition);
-        ConsumerRecord<byte[], byte[]> appended = partition.append(record, this);
+        ConsumerRecord<byte[], byte[]> appended = partition.append(record, id);
         records.add(appended);
-        offsets.computeIfAbsent(partition.getName(), absent -> new ArrayList<>())
-                .add(appended.offset());
         return appended.offset();
     }
 
     TransactionId getId() {
-        return new TransactionId(producerId, producerEpoch);
-    }
-
-    /** Notes that a client has written the commit marker of {@code partition}, with the transaction's own epoch. */
-    void recordRestoredMarker(TopicPartition partition) {
-        committedPartitions.add(partition);
-        restoredMarkers.add(partition);
-    }
-
-    /** Aborts the records in {@code partition}, and leaves the other partitions' markers unchanged. */
-    void replaceCommitMarker(TopicPartition partition) {
-        committedPartitions.remove(partition);
-    }
-
-    /** Replaces the decision in {@code partition} with an abort that no coordinator has written. */
-    void abortPartition(TopicPartition partition) {
-        committedPartitions.remove(partition);
-        coordinatorEpoch = -1;
-    }
-
-    /** Aborts the committed records in {@code unmarked}, and appends a second marker to each other partition. */
-    void abortAfterLostDecision(TopicPartition unmarked) {
-        committedPartitions.remove(unmarked);
-        committedPartitions.forEach(partition -> cluster.getPartition(partition).appendSecondMarker(this));
+        return id;
     }
 
     void abortAfterDelayedMarker(Predicate<TopicPartition> hasMarker) {
@@ -136,56 +81,91 @@ public final class SimulatedTransaction {
 
     /** A partition whose first marker has the lost decision also gets the marker of the durable one, as on Kafka 4.2. */
     void applyConflict(SimulatedTransactionLog.Conflict conflict) {
-        hasSecondMarker = partition -> isCommitted(partition) != conflict.isCommitDurable();
-        decide(conflict.isAborted());
+        Set<TopicPartition> aborted = selectPartitions(conflict.isAborted());
+        hasSecondMarker = partition -> aborted.contains(partition) == conflict.isCommitDurable();
+        decide(aborted::contains);
     }
 
     boolean isOpen() {
-        return isOpen;
+        return isOpen && !isAbandoned;
     }
 
-    boolean hasSeveralPartitions() {
-        return offsets.size() > 1;
-    }
-
-    boolean isCommitted(TopicPartition partition) {
-        return committedPartitions.contains(partition);
+    int getPartitionCount() {
+        return partitions.size();
     }
 
     /** Returns whether the transaction is decided and has all its markers. */
     boolean isComplete() {
-        return !isOpen() && unmarkedPartitions.isEmpty();
+        return !isOpen && unmarkedPartitions.isEmpty();
+    }
+
+    /** Returns whether the coordinator is going to write a marker to {@code partition}. */
+    boolean hasPendingMarker(SimulatedPartition partition) {
+        return !isAbandoned && (isOpen ? partitions : unmarkedPartitions).contains(partition);
+    }
+
+    /** Cancels the timeout and the remaining markers. */
+    void abandon() {
+        isAbandoned = true;
+    }
+
+    /** Returns this transaction as a coordinator loads it from a log that has only its first registrations. */
+    SimulatedTransaction reload(int partitionCount) {
+        SimulatedTransaction reloaded = new SimulatedTransaction(cluster, sessionId, id, onCompletion);
+        partitions.stream().limit(partitionCount).forEach(reloaded::addPartition);
+        reloaded.records = records;
+        reloaded.isReloaded = true;
+        return reloaded;
     }
 
     /** Aborts the records of the selected partitions and commits the others, unless the transaction is decided. */
     void decide(Predicate<TopicPartition> isAborted) {
-        if (!isOpen()) {
+        if (!isOpen) {
             return;
         }
         isOpen = false;
-        coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
-        unmarkedPartitions.stream()
-                .map(SimulatedPartition::getName)
-                .filter(isAborted.negate())
-                .forEach(committedPartitions::add);
-        if (!committedPartitions.isEmpty()) {
-            cluster.getListener().onDecision(sessionId, List.copyOf(records), this::isCommitted);
+        unmarkedPartitions.addAll(partitions);
+        int coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
+        Set<TopicPartition> aborted = selectPartitions(isAborted);
+        if (!records.isEmpty() && partitions.stream().anyMatch(partition -> !aborted.contains(partition.getName()))) {
+            cluster.getListener()
+                    .onDecision(sessionId, List.copyOf(records), partition -> !aborted.contains(partition));
+            records.clear();
         }
-        records.clear();
-        for (SimulatedPartition partition : unmarkedPartitions) {
-            cluster.getScheduler().schedule(cluster.drawMarkerDelayMs(), () -> writeMarker(partition));
+        for (SimulatedPartition partition : partitions) {
+            boolean isCommit = !aborted.contains(partition.getName());
+            cluster.getScheduler()
+                    .schedule(cluster.drawMarkerDelayMs(), () -> writeMarker(partition, isCommit, coordinatorEpoch));
         }
     }
 
-    private void writeMarker(SimulatedPartition partition) {
-        if (partition.isAvailable()) {
-            unmarkedPartitions.remove(partition);
-            partition.appendMarker(this);
-            if (hasSecondMarker.test(partition.getName())) {
-                partition.appendSecondMarker(this);
-            }
+    /** Tests each partition once, since {@code isSelected} can be random. */
+    private Set<TopicPartition> selectPartitions(Predicate<TopicPartition> isSelected) {
+        Set<TopicPartition> selected = new HashSet<>();
+        partitions.stream().map(SimulatedPartition::getName).filter(isSelected).forEach(selected::add);
+        return selected;
+    }
+
+    /** A marker has the next epoch. Kafka's coordinator sends no further marker after one whose epoch is refused. */
+    private void writeMarker(SimulatedPartition partition, boolean isCommit, int coordinatorEpoch) {
+        if (isAbandoned) {
+            return;
+        }
+        TransactionId markerId =
+                hasDelayedMarker && isCommit ? id : new TransactionId(id.producerId(), id.producerEpoch() + 1);
+        if (!partition.isAvailable()) {
+            partition.addWaiter(() -> writeMarker(partition, isCommit, coordinatorEpoch));
+        } else if (isReloaded && !partition.acceptsMarker(markerId)) {
+            abandon();
         } else {
-            partition.addWaiter(() -> writeMarker(partition));
+            unmarkedPartitions.remove(partition);
+            partition.appendMarker(markerId, isCommit, coordinatorEpoch);
+            if (hasSecondMarker.test(partition.getName())) {
+                partition.appendMarker(markerId, !isCommit, coordinatorEpoch + 1);
+            }
+            if (isComplete()) {
+                onCompletion.run();
+            }
         }
     }
 }

@@ -34,6 +34,7 @@ public final class SimulatedTransactionLog {
 
     private final Set<UUID> sessionsAtEpochLimit = new HashSet<>();
     private @Nullable Predicate<TopicPartition> hasDelayedMarker;
+    private final UndoLog<TransactionalId> records = new UndoLog<>();
     private boolean isFollowerPaused;
     private long electionCount;
 
@@ -46,6 +47,26 @@ public final class SimulatedTransactionLog {
     /** Returns whether a producer of the session has reported that it is near its last epoch. */
     public boolean hasReachedEpochLimit(UUID sessionId) {
         return sessionsAtEpochLimit.contains(sessionId);
+    }
+
+    /** Returns the argument with which {@link #truncateTo} restores the present states. */
+    public long getEndOffset() {
+        return records.getEndOffset();
+    }
+
+    /**
+     * Elects a coordinator that lacks the records from {@code offset} on, for the transactional IDs that {@code
+     * isInPartition} selects. An initialization, a partition's registration, a decision and its completion are records.
+     * Markers that the old coordinator has not written yet are lost. The new one aborts an open transaction at its
+     * timeout, repeats the markers of a prepared one, and stays prepared if a partition has a later epoch.
+     */
+    public void truncateTo(long offset, Predicate<UUID> isInPartition) {
+        resumeFollower(/* isElected= */ true);
+        records.truncateTo(offset, id -> isInPartition.test(id.getProducerId())).forEach(TransactionalId::reloadMetadata);
+    }
+
+    void appendRecord(TransactionalId id, Runnable undo) {
+        records.append(id, undo);
     }
 
     public void pauseFollower() {

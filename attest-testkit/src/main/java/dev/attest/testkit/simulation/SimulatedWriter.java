@@ -35,7 +35,7 @@ final class SimulatedWriter implements TransactionWriter {
     private final SimulatedCluster cluster;
     private final SimulatedConnection connection;
     private final TransactionalId id;
-    private final int epoch;
+    private final TransactionId firstTransactionId;
     private final long rotationCommitCount;
     private final Set<Runnable> closeActions;
     private final OutputIndexer indexer = new OutputIndexer(MAX_SEARCH_DISTANCE);
@@ -47,12 +47,12 @@ final class SimulatedWriter implements TransactionWriter {
             SimulatedCluster cluster,
             SimulatedConnection connection,
             TransactionalId id,
-            int epoch,
+            TransactionId firstTransactionId,
             Set<Runnable> closeActions) {
         this.cluster = cluster;
         this.connection = connection;
         this.id = id;
-        this.epoch = epoch;
+        this.firstTransactionId = firstTransactionId;
         rotationCommitCount = 2L << Math.floorMod(id.getProducerId().hashCode(), ROTATION_SCALE_COUNT);
         this.closeActions = closeActions;
         closeActions.add(closeAction);
@@ -116,12 +116,12 @@ final class SimulatedWriter implements TransactionWriter {
 
     @Override
     public long getProducerId() {
-        return id.getKafkaProducerId();
+        return firstTransactionId.producerId();
     }
 
     @Override
     public TransactionId getLastTransactionId() {
-        return Objects.requireNonNull(Objects.requireNonNull(lastCommit).transactionId);
+        return Objects.requireNonNull(lastCommit).transactionId;
     }
 
     @Override
@@ -159,7 +159,8 @@ final class SimulatedWriter implements TransactionWriter {
         private final Map<TopicPartition, Long> lastOffsets = new LinkedHashMap<>();
         private Map<TopicPartition, Long> gapStartOffsets = Map.of();
         private long[] offsets = new long[0];
-        private @Nullable TransactionId transactionId;
+        private final Map<TopicPartition, Integer> nextSequences = new LinkedHashMap<>();
+        private final TransactionId transactionId;
         private int unacknowledgedCount;
 
         Commit(
@@ -168,6 +169,7 @@ final class SimulatedWriter implements TransactionWriter {
                 List<ProducerRecord<byte[], byte[]>> changelog,
                 List<TaskOutputs> tasks) {
             this.number = number;
+            transactionId = new TransactionId(getProducerId(), Math.toIntExact(firstTransactionId.producerEpoch() + number));
             this.tasks = tasks;
             outputs.forEach(records::add);
             outputCount = records.size();
@@ -241,18 +243,17 @@ final class SimulatedWriter implements TransactionWriter {
 
         private @Nullable Boolean appendBatch(TopicPartition partition, List<Integer> batch) {
             SimulatedPartition leader = cluster.getPartition(partition);
-            SimulatedTransaction transaction = leader.isAvailable() ? id.joinTransaction(epoch, number) : null;
+            SimulatedTransaction transaction = leader.isAvailable() ? id.joinTransaction(transactionId, leader) : null;
             if (transaction == null) {
                 return null;
             }
             for (int index : batch) {
                 if (offsets[index] < 0) {
+                    leader.validateBatch(transactionId, nextSequences.getOrDefault(partition, 0));
+                    nextSequences.merge(partition, 1, Integer::sum);
                     offsets[index] = transaction.append(leader, records.get(index));
                     firstOffsets.putIfAbsent(partition, offsets[index]);
                     lastOffsets.put(partition, offsets[index]);
-                    transactionId = transaction
-                            .createBatchHeader(partition, offsets[index], false)
-                            .getTransactionId();
                 }
             }
             return true;
@@ -282,7 +283,7 @@ final class SimulatedWriter implements TransactionWriter {
         private void publishReceipts() {
             var receipts = WriteReceipt.createOffsets(
                     listIndexedTasks(),
-                    Objects.requireNonNull(transactionId),
+                    transactionId,
                     changelog -> Objects.requireNonNull(firstOffsets.get(changelog)),
                     changelog -> Objects.requireNonNull(lastOffsets.get(changelog)));
             if (receipts.isEmpty()) {
@@ -293,7 +294,7 @@ final class SimulatedWriter implements TransactionWriter {
                     SimulatedLog.GROUP_ROUTE,
                     SimulatedLog.DELIVERY_TIMEOUT_MS,
                     () -> {
-                        cluster.getGroupOffsets().putAll(receipts);
+                        cluster.getOffsetLog().commitOffsets(receipts);
                         return true;
                     },
                     this::endTransaction);
@@ -303,7 +304,7 @@ final class SimulatedWriter implements TransactionWriter {
             sendRequest(
                     id.getRoute(),
                     SimulatedConnection.NO_TIMEOUT,
-                    () -> id.commit(epoch, number) ? true : null,
+                    () -> id.commit(transactionId) ? true : null,
                     this::confirmCommit);
         }
 
@@ -314,7 +315,7 @@ final class SimulatedWriter implements TransactionWriter {
                             : new MarkerCheck(
                                             this::readBatches,
                                             this::createRetryDelay,
-                                            Objects.requireNonNull(transactionId),
+                                            transactionId,
                                             lastOffsets)
                                     .getResult();
             continueAfter(

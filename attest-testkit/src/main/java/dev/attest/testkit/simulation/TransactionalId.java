@@ -2,7 +2,10 @@ package dev.attest.testkit.simulation;
 
 import dev.attest.log.LogException;
 import dev.attest.log.SessionIds;
+import dev.attest.log.TransactionId;
 import dev.attest.log.fence.TransactionCoordinator.Description;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -10,27 +13,33 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transaction coordinator's state of one producer, under transaction version 2: a request names its producer epoch
- * and its transaction, so a delayed or repeated one never acts on a later transaction.
+ * The transaction coordinator's state of one producer, under transaction version 2: each decision raises the producer
+ * epoch, so a delayed or repeated request never acts on a later transaction.
  */
 final class TransactionalId {
+    /** One record of {@code __transaction_state}, which registers the first {@code partitionCount} partitions. */
+    private record Metadata(
+            TransactionId producer,
+            TransactionState state,
+            @Nullable SimulatedTransaction transaction,
+            int partitionCount) {}
+
     private final SimulatedCluster cluster;
     private final UUID producerId;
-    private final long kafkaProducerId;
-    private TransactionState decision = TransactionState.EMPTY;
-    private int currentEpoch = -1;
-    private int commitCount;
-    private long currentNumber;
-    private @Nullable SimulatedTransaction current;
+
+    /** The transactions that the coordinator has lost. Their producer can continue them. */
+    private final Map<TransactionId, SimulatedTransaction> lostTransactions = new HashMap<>();
+
+    private Metadata metadata;
 
     TransactionalId(SimulatedCluster cluster, UUID producerId) {
         this.cluster = cluster;
         this.producerId = producerId;
-        kafkaProducerId = cluster.allocateProducerId();
+        metadata = createUninitializedMetadata();
     }
 
     long getKafkaProducerId() {
-        return kafkaProducerId;
+        return metadata.producer().producerId();
     }
 
     UUID getProducerId() {
@@ -43,42 +52,44 @@ final class TransactionalId {
 
     /** Aborts the open transaction and returns a new epoch, or returns null while the log accepts no write. */
     @Nullable
-    Integer initializeProducer() {
+    TransactionId initializeProducer() {
         if (cluster.getTransactionLog().isFollowerPaused()) {
             return null;
         }
         applyAbort();
-        decision = TransactionState.EMPTY;
-        return currentEpoch;
+        writeState(TransactionState.EMPTY, getEpoch(), metadata.transaction());
+        return metadata.producer();
     }
 
     /** Aborts the open transaction and invalidates all earlier epochs, once that is replicated. */
     void applyAbort() {
-        if (current != null) {
-            current.abort();
+        SimulatedTransaction transaction = metadata.transaction();
+        boolean isOngoing = metadata.state() == TransactionState.ONGOING;
+        // Without an open transaction, only the markers of the previous decision can remain.
+        writeState(
+                isOngoing ? TransactionState.PREPARE_ABORT : TransactionState.COMPLETE_ABORT,
+                getEpoch() + 1,
+                transaction);
+        if (transaction != null) {
+            transaction.abort();
         }
-        decision = TransactionState.PREPARE_ABORT;
-        currentEpoch++;
     }
 
     boolean hasAllMarkers() {
-        return current == null || current.isComplete();
+        return metadata.transaction() == null || metadata.transaction().isComplete();
     }
 
-    /** The described epoch also grows with each commit, as on Kafka. */
+    boolean hasPendingMarker(SimulatedPartition partition) {
+        return metadata.transaction() != null && metadata.transaction().hasPendingMarker(partition);
+    }
+
     Description describeState() {
-        int epoch = currentEpoch + commitCount;
         TransactionState loadedState = cluster.getTransactionLog().findLoadedState(this);
         if (loadedState != null) {
-            return new Description(loadedState, 0, epoch + 1);
+            return new Description(loadedState, 0, getEpoch() + 1);
         }
-        boolean hasAllMarkers = hasAllMarkers();
-        TransactionState state = switch (decision) {
-            case PREPARE_COMMIT -> hasAllMarkers ? TransactionState.COMPLETE_COMMIT : decision;
-            case PREPARE_ABORT -> hasAllMarkers ? TransactionState.COMPLETE_ABORT : decision;
-            default -> decision;
-        };
-        return new Description(state, 0, epoch);
+        boolean isAbortDelayed = metadata.state() == TransactionState.COMPLETE_ABORT && !hasAllMarkers();
+        return new Description(isAbortDelayed ? TransactionState.PREPARE_ABORT : metadata.state(), 0, getEpoch());
     }
 
     /** Handles an abort request that cites {@code describedEpoch}. A retry is accepted without a write. */
@@ -94,66 +105,138 @@ final class TransactionalId {
         return cluster.getTransactionLog().appendAbort(this) ? Errors.NONE : Errors.COORDINATOR_NOT_AVAILABLE;
     }
 
-    /** Returns transaction {@code number}, which begins if needed, or null while it cannot begin. */
+    /** Adds {@code partition} to the transaction with {@code id}, which begins if needed. Returns null while it cannot. */
     @Nullable
-    SimulatedTransaction joinTransaction(int epoch, long number) {
-        requireCurrent(epoch, number);
-        if (current == null || number > currentNumber) {
-            if ((current != null && !current.isComplete())
-                    || cluster.getTransactionLog().isFollowerPaused()) {
+    SimulatedTransaction joinTransaction(TransactionId id, SimulatedPartition partition) {
+        requireCurrent(id);
+        SimulatedTransaction transaction = metadata.transaction();
+        if (transaction == null || metadata.state() != TransactionState.ONGOING) {
+            if (!hasAllMarkers() || cluster.getTransactionLog().isFollowerPaused()) {
                 return null;
             }
-            SimulatedTransaction started = new SimulatedTransaction(
-                    cluster, SessionIds.getSessionId(producerId), kafkaProducerId, currentEpoch + commitCount);
-            current = started;
-            currentNumber = number;
-            decision = TransactionState.ONGOING;
-            cluster.getScheduler()
-                    .schedule(cluster.getTransactionTimeoutMs(SessionIds.getSessionId(producerId)), () -> {
-                        if (started.isOpen()) {
-                            applyAbort();
-                        }
-                    });
+            SimulatedTransaction lost = lostTransactions.remove(id);
+            transaction = lost == null
+                    ? new SimulatedTransaction(cluster, SessionIds.getSessionId(producerId), id, this::writeCompletion)
+                    : lost.reload(0);
+            scheduleTimeout(transaction);
         }
-        return current;
+        if (transaction.addPartition(partition)) {
+            writeState(TransactionState.ONGOING, getEpoch(), transaction);
+        }
+        return transaction;
     }
 
     /**
-     * Commits transaction {@code number}, or returns false while the log accepts no write. A retry fails on a fenced
-     * session even if the first attempt committed.
+     * Commits the transaction with {@code id}, or returns false while the log accepts no write. A retry fails on a
+     * fenced session even if the first attempt committed.
      */
-    boolean commit(int epoch, long number) {
-        requireCurrent(epoch, number);
+    boolean commit(TransactionId id) {
+        boolean isRetry = metadata.state() == TransactionState.PREPARE_COMMIT
+                || metadata.state() == TransactionState.COMPLETE_COMMIT;
+        requireCurrent(isRetry ? new TransactionId(id.producerId(), id.producerEpoch() + 1) : id);
         if (cluster.getTransactionLog().isFollowerPaused()) {
             return false;
+        } else if (isRetry) {
+            return true;
+        } else if (metadata.state() != TransactionState.ONGOING) {
+            throw new LogException("session " + producerId + " cannot commit in state " + metadata.state(), null);
         }
-        if (decision == TransactionState.ONGOING) {
-            var hasDelayedMarker = cluster.getTransactionLog().takeDelayedMarker();
-            if (hasDelayedMarker != null) {
-                Objects.requireNonNull(current).abortAfterDelayedMarker(hasDelayedMarker);
+        SimulatedTransaction transaction = Objects.requireNonNull(metadata.transaction());
+        var hasDelayedMarker = cluster.getTransactionLog().takeDelayedMarker();
+        if (hasDelayedMarker != null) {
+            transaction.abortAfterDelayedMarker(hasDelayedMarker);
+            applyAbort();
+            requireCurrent(id);
+        }
+        SimulatedTransactionLog.Conflict conflict = transaction.getPartitionCount() > 1
+                ? cluster.getTransactionLog().takeConflict()
+                : null;
+        if (conflict != null) {
+            transaction.applyConflict(conflict);
+            if (!conflict.isCommitDurable()) {
                 applyAbort();
-                requireCurrent(epoch, number);
+                requireCurrent(id);
             }
-            SimulatedTransactionLog.Conflict conflict =
-                    Objects.requireNonNull(current).hasSeveralPartitions()
-                            ? cluster.getTransactionLog().takeConflict()
-                            : null;
-            if (conflict != null) {
-                Objects.requireNonNull(current).applyConflict(conflict);
-                if (!conflict.isCommitDurable()) {
-                    applyAbort();
-                    requireCurrent(epoch, number);
-                }
-            }
-            decision = TransactionState.PREPARE_COMMIT;
-            commitCount++;
-            Objects.requireNonNull(current).commit();
         }
+        writeState(TransactionState.PREPARE_COMMIT, getEpoch() + 1, transaction);
+        transaction.commit();
         return true;
     }
 
-    private void requireCurrent(int epoch, long number) {
-        if (epoch != currentEpoch || number < currentNumber) {
+    /** Removes the ID unless its transaction is incomplete. A later initialization gets another producer ID. */
+    void expire() {
+        if (hasAllMarkers()) {
+            writeMetadata(createUninitializedMetadata());
+        }
+    }
+
+    /** Continues from the last record that a truncation has left, as a newly elected coordinator does. */
+    void reloadMetadata() {
+        SimulatedTransaction previous = metadata.transaction();
+        TransactionState state = metadata.state();
+        boolean isIncomplete = state == TransactionState.ONGOING
+                || state == TransactionState.PREPARE_COMMIT
+                || state == TransactionState.PREPARE_ABORT;
+        if (previous == null || !isIncomplete) {
+            metadata = getEpoch() < 0 ? createUninitializedMetadata() : new Metadata(metadata.producer(), state, null, 0);
+            return;
+        }
+        SimulatedTransaction transaction = previous.reload(metadata.partitionCount());
+        metadata = new Metadata(metadata.producer(), state, transaction, metadata.partitionCount());
+        switch (state) {
+            case PREPARE_COMMIT -> transaction.commit();
+            case PREPARE_ABORT -> transaction.abort();
+            default -> scheduleTimeout(transaction);
+        }
+    }
+
+    private int getEpoch() {
+        return metadata.producer().producerEpoch();
+    }
+
+    private Metadata createUninitializedMetadata() {
+        return new Metadata(new TransactionId(cluster.allocateProducerId(), -1), TransactionState.EMPTY, null, 0);
+    }
+
+    private void scheduleTimeout(SimulatedTransaction transaction) {
+        cluster.getScheduler().schedule(cluster.getTransactionTimeoutMs(SessionIds.getSessionId(producerId)), () -> {
+            if (transaction.isOpen()) {
+                applyAbort();
+            }
+        });
+    }
+
+    private void writeCompletion() {
+        if (metadata.state() == TransactionState.PREPARE_COMMIT) {
+            writeState(TransactionState.COMPLETE_COMMIT, getEpoch(), null);
+        } else if (metadata.state() == TransactionState.PREPARE_ABORT) {
+            writeState(TransactionState.COMPLETE_ABORT, getEpoch(), null);
+        }
+    }
+
+    private void writeState(TransactionState state, int epoch, @Nullable SimulatedTransaction transaction) {
+        writeMetadata(new Metadata(
+                new TransactionId(getKafkaProducerId(), epoch),
+                state,
+                transaction,
+                transaction == null ? 0 : transaction.getPartitionCount()));
+    }
+
+    private void writeMetadata(Metadata next) {
+        Metadata previous = metadata;
+        metadata = next;
+        cluster.getTransactionLog().appendRecord(this, () -> {
+            SimulatedTransaction transaction = metadata.transaction();
+            if (transaction != null) {
+                transaction.abandon();
+                lostTransactions.put(transaction.getId(), transaction);
+            }
+            metadata = previous;
+        });
+    }
+
+    private void requireCurrent(TransactionId id) {
+        if (!id.equals(metadata.producer())) {
             throw new LogException("session " + producerId + " is fenced", null);
         }
     }
