@@ -1,6 +1,4 @@
 package dev.attest.testkit.simulation;
-import dev.attest.log.TransactionId;
-import java.util.LinkedHashMap;
 
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -8,10 +6,12 @@ import dev.attest.log.LogException;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
 import dev.attest.log.Topics;
+import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +52,9 @@ public final class SimulatedCluster {
                             .filter(record -> isCommitted.test(new TopicPartition(record.topic(), record.partition())))
                             .toList());
         }
+
+        /** Runs before the records of {@code partition} below {@code endOffset} are deleted, also with their topic. */
+        default void beforeDeletion(SimulatedPartition partition, long endOffset) {}
     }
 
     private record Topic(UUID id, List<SimulatedPartition> partitions, int maxRecordBytes) {}
@@ -70,7 +73,7 @@ public final class SimulatedCluster {
     private @Nullable Route stateFlagRoute;
     private long nextProducerId;
     private final SimulatedTransactionLog transactionLog = new SimulatedTransactionLog();
-    private Listener listener = (sessionId, records) -> {};
+    private final List<Listener> listeners = new ArrayList<>();
     private List<String> unsafeSettings = List.of();
     private IntUnaryOperator leaderOf = partition -> partition % BROKER_COUNT;
     private IntToLongFunction brokerClocks;
@@ -109,11 +112,17 @@ public final class SimulatedCluster {
         }
     }
 
-    /** Creates an empty topic with a new ID. It replaces a topic of the same name, which open cursors do not notice. */
+    /** Creates an empty topic with a new ID. It replaces a topic of the same name. */
     public void createTopic(String name, int partitionCount, int maxRecordBytes) {
+        createTopic(
+                name,
+                partitionCount,
+                maxRecordBytes,
+                new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()));
+    }
+
+    public void createTopic(String name, int partitionCount, int maxRecordBytes, UUID id) {
         deleteTopic(name);
-        UUID id =
-                new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong());
         topics.put(name, new Topic(id, new ArrayList<>(), maxRecordBytes));
         for (int index = 0; index < partitionCount; index++) {
             addPartition(name);
@@ -134,7 +143,7 @@ public final class SimulatedCluster {
         Topic deleted = topics.remove(name);
         offsetLog.deleteOffsets(partition -> partition.topic().equals(name));
         if (deleted != null) {
-            deleted.partitions().forEach(SimulatedPartition::notifyWaiters);
+            deleted.partitions().forEach(SimulatedPartition::notifyDeletion);
         }
     }
 
@@ -150,7 +159,7 @@ public final class SimulatedCluster {
     /** Appends {@code record} outside any transaction and returns its offset. */
     public long append(ProducerRecord<byte[], byte[]> record) {
         ConsumerRecord<byte[], byte[]> appended = routeRecord(record).append(record, null);
-        listener.onCommit(null, List.of(appended));
+        listeners.forEach(listener -> listener.onCommit(null, List.of(appended)));
         return appended.offset();
     }
 
@@ -162,21 +171,25 @@ public final class SimulatedCluster {
     /** Like {@link #beginTransaction()}, for a producer that has {@code producerId}. */
     public SimulatedTransaction beginTransaction(long producerId) {
         foreignTransactions.removeIf(SimulatedTransaction::isComplete);
-        SimulatedTransaction transaction = new SimulatedTransaction(this, null, new TransactionId(producerId, 0), () -> {});
+        SimulatedTransaction transaction =
+                new SimulatedTransaction(this, null, new TransactionId(producerId, 0), () -> {});
         foreignTransactions.add(transaction);
         return transaction;
     }
 
     /** Returns every partition of every topic. */
     public List<SimulatedPartition> listPartitions() {
-        return topics.values().stream().flatMap(topic -> topic.partitions().stream()).toList();
+        return topics.values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .toList();
     }
 
     /** Returns the open transactions of {@code partition} that no coordinator ends, as {@code kafka-transactions find-hanging} does. */
     public List<TransactionId> findHangingTransactions(SimulatedPartition partition) {
         return partition.listOpenTransactions().stream()
                 .filter(open -> transactionalIds.values().stream()
-                        .noneMatch(id -> id.getKafkaProducerId() == open.producerId() && id.hasPendingMarker(partition)))
+                        .noneMatch(
+                                id -> id.getKafkaProducerId() == open.producerId() && id.hasPendingMarker(partition)))
                 .filter(open -> foreignTransactions.stream()
                         .noneMatch(foreign -> foreign.getId().equals(open) && foreign.hasPendingMarker(partition)))
                 .toList();
@@ -270,7 +283,12 @@ public final class SimulatedCluster {
     }
 
     public void setListener(Listener listener) {
-        this.listener = listener;
+        listeners.clear();
+        addListener(listener);
+    }
+
+    public void addListener(Listener listener) {
+        listeners.add(listener);
     }
 
     /** Sets the broker that leads each partition number of every topic. It affects only descriptions and append times. */
@@ -324,8 +342,8 @@ public final class SimulatedCluster {
         return scheduler;
     }
 
-    Listener getListener() {
-        return listener;
+    List<Listener> getListeners() {
+        return listeners;
     }
 
     List<String> getUnsafeSettings() {

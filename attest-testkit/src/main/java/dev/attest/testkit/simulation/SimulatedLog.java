@@ -29,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,12 @@ import org.jspecify.annotations.Nullable;
 /** One process's view of a {@link SimulatedCluster}. Futures complete on the thread that runs the scheduler. */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks forward each outcome to the future that the caller holds.
 public final class SimulatedLog implements Log {
+    /** Observes the committed records of each range of offsets that a cursor of this process receives. */
+    @FunctionalInterface
+    public interface FetchListener {
+        void onFetch(TopicPartition partition, OffsetRange range, List<ConsumerRecord<byte[], byte[]>> records);
+    }
+
     static final long DELIVERY_TIMEOUT_MS = 3_000;
     static final Route GROUP_ROUTE = new Route(Route.Kind.ADMIN, "group");
 
@@ -47,6 +54,7 @@ public final class SimulatedLog implements Log {
     private final Set<Runnable> closeActions = new LinkedHashSet<>();
     private BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener = (record, offset) -> {};
     private Supplier<List<String>> unsafeSettings;
+    private FetchListener fetchListener = (partition, range, records) -> {};
     private double failFastProbability;
     private final Map<TopicPartition, OffsetRange> frozenOffsets = new HashMap<>();
 
@@ -69,6 +77,10 @@ public final class SimulatedLog implements Log {
     /** Sets the observer of each {@link #append} that is confirmed to this process, and of its offset. */
     public void setAppendListener(BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener) {
         this.appendListener = appendListener;
+    }
+
+    public void setFetchListener(FetchListener fetchListener) {
+        this.fetchListener = fetchListener;
     }
 
     /** Replaces the result of {@link #findUnsafeSettings} for this process alone, as a broker with stale metadata does. */
@@ -112,7 +124,7 @@ public final class SimulatedLog implements Log {
 
     @Override
     public LogReader openReader(LogReader.Purpose purpose) {
-        return new SimulatedReader(cluster, connection, closeActions);
+        return new SimulatedReader(cluster, connection, closeActions, () -> fetchListener);
     }
 
     @Override

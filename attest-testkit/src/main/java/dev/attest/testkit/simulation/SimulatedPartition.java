@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -47,7 +47,8 @@ public final class SimulatedPartition {
     }
 
     /** What the leader derives from a producer's batches. */
-    private record ProducerState(int epoch, int nextSequence, @Nullable BatchGroup openGroup) {
+    private record ProducerState(
+            int epoch, int nextSequence, @Nullable BatchGroup openGroup) {
         static final ProducerState UNKNOWN = new ProducerState(-1, 0, null);
     }
 
@@ -66,6 +67,12 @@ public final class SimulatedPartition {
             ProducerState previousState) {
         long offset() {
             return header.baseOffset();
+        }
+
+        BatchHeader describeBatch() {
+            return group != null && group.isDescribedAsPlain
+                    ? createHeader(offset(), header.getTransactionId(), BatchHeader.Kind.PLAIN, -1, -1)
+                    : header;
         }
     }
 
@@ -109,19 +116,40 @@ public final class SimulatedPartition {
     /** Returns the producers that have records without a marker, oldest first, each with its latest epoch. */
     public List<TransactionId> listOpenTransactions() {
         return openProducerIds.values().stream()
-                .map(producerId -> new TransactionId(producerId, getProducerState(producerId).epoch()))
+                .map(producerId -> new TransactionId(
+                        producerId, getProducerState(producerId).epoch()))
                 .toList();
     }
 
     /** Returns the header of every batch from {@code offset} on. */
     public List<BatchHeader> listBatchHeaders(long offset) {
-        return entries.subList(findIndex(offset), entries.size()).stream().map(Entry::header).toList();
+        return entries.subList(findIndex(offset), entries.size()).stream()
+                .map(Entry::describeBatch)
+                .toList();
     }
 
     /** Returns what a {@code read_committed} reader sees from {@code offset} on. */
     public List<ConsumerRecord<byte[], byte[]>> readCommitted(long offset) {
-        Cursor.Batch batch = read(Math.max(offset, startOffset), Integer.MAX_VALUE);
-        return batch == null ? List.of() : batch.records();
+        return readCommitted(offset, Math.max(offset, getLastStableOffset()));
+    }
+
+    List<ConsumerRecord<byte[], byte[]>> readCommitted(long offset, long limitOffset) {
+        return listRecords(offset, limitOffset, SimulatedPartition::isVisible);
+    }
+
+    /** Returns what a {@code read_uncommitted} reader sees from {@code offset} on. */
+    public List<ConsumerRecord<byte[], byte[]>> readUncommitted(long offset) {
+        return listRecords(offset, Long.MAX_VALUE, entry -> true);
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> listRecords(long offset, long limitOffset, Predicate<Entry> isListed) {
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        for (Entry entry : entries.subList(findIndex(offset), findIndex(limitOffset))) {
+            if (entry.record() != null && isListed.test(entry)) {
+                records.add(entry.record());
+            }
+        }
+        return records;
     }
 
     public boolean isAvailable() {
@@ -143,6 +171,7 @@ public final class SimulatedPartition {
         if (offset > endOffset) {
             throw new LogException("offset " + offset + " is past the end " + endOffset + " of " + name, null);
         }
+        cluster.getListeners().forEach(listener -> listener.beforeDeletion(this, offset));
         startOffset = Math.max(startOffset, offset);
         entries.subList(0, findIndex(startOffset)).clear();
         notifyWaiters();
@@ -221,10 +250,20 @@ public final class SimulatedPartition {
         Entry marker = findLastMarker();
         Objects.requireNonNull(marker.group()).decision = BatchHeader.Kind.ABORT;
         BatchHeader abort = createHeader(
-                marker.offset(), marker.header().getTransactionId(), BatchHeader.Kind.ABORT, -1, marker.header().coordinatorEpoch());
+                marker.offset(),
+                marker.header().getTransactionId(),
+                BatchHeader.Kind.ABORT,
+                -1,
+                marker.header().coordinatorEpoch());
         entries.set(
                 findIndex(marker.offset()),
-                new Entry(abort, marker.leaderEpoch(), marker.appendTimeMs(), null, marker.group(), marker.previousState()));
+                new Entry(
+                        abort,
+                        marker.leaderEpoch(),
+                        marker.appendTimeMs(),
+                        null,
+                        marker.group(),
+                        marker.previousState()));
         electLeader();
     }
 
@@ -238,7 +277,7 @@ public final class SimulatedPartition {
 
     /**
      * Compacts the entries below {@code offset}: keeps the last record of each key, unless it is a tombstone older than
-     * {@code tombstoneRetentionMs}. The last entry always stays, as it is in the active segment.
+     * {@code tombstoneRetentionMs}. A marker stays as long, and while any of its records does. The last entry always stays, as it is in the active segment.
      */
     public void compact(long offset, long tombstoneRetentionMs) {
         List<Entry> range = entries.subList(0, findIndex(Math.min(offset, getLastStableOffset() - 1)));
@@ -247,16 +286,22 @@ public final class SimulatedPartition {
         range.removeIf(entry -> {
             ConsumerRecord<byte[], byte[]> record = entry.record();
             if (record == null || !isVisible(entry)) {
-                return true;
+                return record != null;
             }
             boolean isExpired = scheduler.getMonotonicMs() - entry.appendTimeMs() > tombstoneRetentionMs;
             return !seenKeys.add(ByteBuffer.wrap(record.key())) || (record.value() == null && isExpired);
         });
         Collections.reverse(range);
+        Set<@Nullable BatchGroup> retainedGroups = new HashSet<>();
+        range.stream()
+                .filter(entry -> entry.record() != null && entry.group() != null)
+                .forEach(entry -> retainedGroups.add(entry.group()));
+        range.removeIf(entry -> entry.record() == null
+                && !retainedGroups.contains(entry.group())
+                && scheduler.getMonotonicMs() - entry.appendTimeMs() >= tombstoneRetentionMs);
     }
 
-    ConsumerRecord<byte[], byte[]> append(
-            ProducerRecord<byte[], byte[]> source, @Nullable TransactionId id) {
+    ConsumerRecord<byte[], byte[]> append(ProducerRecord<byte[], byte[]> source, @Nullable TransactionId id) {
         ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>(
                 name.topic(),
                 name.partition(),
@@ -318,7 +363,8 @@ public final class SimulatedPartition {
         }
         boolean hasOtherEpoch = state.epoch() != id.producerEpoch()
                 || listBatchHeaders(state.openGroup().firstOffset).stream()
-                        .anyMatch(header -> header.producerId() == id.producerId() && header.producerEpoch() != id.producerEpoch());
+                        .anyMatch(header ->
+                                header.producerId() == id.producerId() && header.producerEpoch() != id.producerEpoch());
         if (hasOtherEpoch) {
             throw new LogException("the open records of " + id + " in " + name + " include another epoch's", null);
         }
@@ -365,21 +411,16 @@ public final class SimulatedPartition {
         if (count <= 0) {
             return null;
         }
-        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-        for (Entry entry : entries.subList(from, from + count)) {
-            if (entry.record() != null && isVisible(entry)) {
-                records.add(entry.record());
-            }
-        }
         Entry last = entries.get(from + count - 1);
-        return new Cursor.Batch(records, new InputPosition(last.offset() + 1, last.leaderEpoch()));
+        return new Cursor.Batch(
+                readCommitted(offset, last.offset() + 1), new InputPosition(last.offset() + 1, last.leaderEpoch()));
     }
 
     /** Reads from {@code offset} on, with one batch for each entry. */
     BatchPage readBatches(long offset) {
         List<BatchHeader> batches = entries.subList(findIndex(offset), entries.size()).stream()
                 .limit(MAX_PAGE_BATCH_COUNT)
-                .map(Entry::header)
+                .map(Entry::describeBatch)
                 .toList();
         long nextOffset = batches.isEmpty()
                 ? Math.max(offset, endOffset)
@@ -411,14 +452,23 @@ public final class SimulatedPartition {
     LeaderChanges findLeaderChanges(int sinceEpoch) {
         return new LeaderChanges(
                 leaderEpoch,
-                List.copyOf(epochStartOffsets
-                        .tailMap(sinceEpoch, /* inclusive= */ false)
-                        .values()));
+                epochStartOffsets.tailMap(sinceEpoch, /* inclusive= */ false).values().stream()
+                        .map(offset -> Math.max(offset, startOffset))
+                        .toList());
+    }
+
+    public int getLeaderEpoch() {
+        return leaderEpoch;
     }
 
     /** Runs {@code waiter} once, after the next change. */
     public void addWaiter(Runnable waiter) {
         waiters.add(waiter);
+    }
+
+    void notifyDeletion() {
+        cluster.getListeners().forEach(listener -> listener.beforeDeletion(this, endOffset));
+        notifyWaiters();
     }
 
     void notifyWaiters() {
@@ -433,8 +483,10 @@ public final class SimulatedPartition {
         return entry.group() == null || entry.group().decision == BatchHeader.Kind.COMMIT;
     }
 
-    private void addEntry(BatchHeader header, @Nullable ConsumerRecord<byte[], byte[]> record, @Nullable BatchGroup group) {
-        entries.add(new Entry(header, leaderEpoch, scheduler.getMonotonicMs(), record, group, getProducerState(header.producerId())));
+    private void addEntry(
+            BatchHeader header, @Nullable ConsumerRecord<byte[], byte[]> record, @Nullable BatchGroup group) {
+        entries.add(new Entry(
+                header, leaderEpoch, scheduler.getMonotonicMs(), record, group, getProducerState(header.producerId())));
         endOffset++;
         notifyWaiters();
     }
@@ -443,11 +495,14 @@ public final class SimulatedPartition {
     private int findIndex(long offset) {
         BatchHeader header = new BatchHeader(offset, offset, -1, -1, BatchHeader.Kind.PLAIN);
         int index = Collections.binarySearch(
-                entries, new Entry(header, 0, 0, null, null, ProducerState.UNKNOWN), Comparator.comparingLong(Entry::offset));
+                entries,
+                new Entry(header, 0, 0, null, null, ProducerState.UNKNOWN),
+                Comparator.comparingLong(Entry::offset));
         return index >= 0 ? index : -index - 1;
     }
 
-    private static BatchHeader createHeader(long offset, TransactionId id, BatchHeader.Kind kind, int sequence, int coordinatorEpoch) {
+    private static BatchHeader createHeader(
+            long offset, TransactionId id, BatchHeader.Kind kind, int sequence, int coordinatorEpoch) {
         return new BatchHeader(offset, offset, id.producerId(), id.producerEpoch(), kind, sequence, coordinatorEpoch);
     }
 }

@@ -4,6 +4,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.InputGaps;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
+import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.store.InputPosition;
 import java.util.ArrayDeque;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +28,21 @@ final class SimulatedReader implements LogReader {
     private static final long NEVER = Long.MAX_VALUE;
     private static final String NO_LEADER = "no current leader is known";
 
-    private record Fetched(Cursor.@Nullable Batch batch, long lastStableOffset, long highWatermark) {
-        Fetched(Cursor.@Nullable Batch batch, SimulatedPartition leader) {
-            this(batch, leader.getLastStableOffset(), leader.getOffsets().end());
+    private record Fetched(
+            Cursor.@Nullable Batch batch,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            SimulatedPartition leader,
+            long lastStableOffset,
+            long highWatermark) {
+        Fetched(Cursor.@Nullable Batch batch, SimulatedPartition leader, long offset) {
+            this(
+                    batch,
+                    batch == null
+                            ? List.of()
+                            : leader.readCommitted(offset, batch.next().offset()),
+                    leader,
+                    leader.getLastStableOffset(),
+                    leader.getOffsets().end());
         }
     }
 
@@ -35,9 +50,15 @@ final class SimulatedReader implements LogReader {
     private final SimulatedConnection connection;
     private final Set<Runnable> closeActions;
     private final Map<TopicPartition, FetchingCursor> cursors = new LinkedHashMap<>();
+    private final Supplier<SimulatedLog.FetchListener> listener;
     private long deferralEndMs = Long.MIN_VALUE;
 
-    SimulatedReader(SimulatedCluster cluster, SimulatedConnection connection, Set<Runnable> closeActions) {
+    SimulatedReader(
+            SimulatedCluster cluster,
+            SimulatedConnection connection,
+            Set<Runnable> closeActions,
+            Supplier<SimulatedLog.FetchListener> listener) {
+        this.listener = listener;
         this.cluster = cluster;
         this.connection = connection;
         this.closeActions = closeActions;
@@ -89,6 +110,7 @@ final class SimulatedReader implements LogReader {
         private long pollIntervalMs;
         private long nextPollMs = Long.MIN_VALUE;
         private @Nullable CompletableFuture<Fetched> fetch;
+        private @Nullable SimulatedPartition lastLeader;
         private @Nullable LogException failure;
         private boolean isClosed;
 
@@ -194,13 +216,16 @@ final class SimulatedReader implements LogReader {
 
         private @Nullable Fetched serveFetch() {
             SimulatedPartition leader = cluster.getPartition(partition);
+            if (lastLeader != null && !lastLeader.equals(leader)) {
+                throw new PositionLostException("Topic " + partition.topic() + " was created again");
+            }
             if (!leader.isAvailable()) {
                 return null;
             }
             if (position.offset() == EARLIEST) {
                 Batch resolved = new Batch(
                         List.of(), new InputPosition(leader.getOffsets().start(), -1));
-                return new Fetched(resolved, leader);
+                return new Fetched(resolved, leader, 0);
             }
             leader.validatePosition(position);
             int entryLimit = 1 + (int) cluster.getScheduler().drawLogUniform(MAX_BATCH_ENTRIES);
@@ -209,7 +234,7 @@ final class SimulatedReader implements LogReader {
                 throw new PositionLostException(InputGaps.describeGap(partition) + "at offset " + position.offset());
             }
             Batch batch = leader.read(position.offset(), entryLimit);
-            return batch == null && endOffset >= 0 ? null : new Fetched(batch, leader);
+            return batch == null && endOffset >= 0 ? null : new Fetched(batch, leader, position.offset());
         }
 
         private void finishFetch(Fetched fetched, @Nullable Throwable error) {
@@ -222,11 +247,19 @@ final class SimulatedReader implements LogReader {
                 wakeup.run();
                 return;
             }
+            lastLeader = fetched.leader();
             endOffset = fetched.lastStableOffset();
             highWatermark = fetched.highWatermark();
             unservedSinceMs = NEVER;
             Batch batch = fetched.batch();
             if (batch != null) {
+                listener.get()
+                        .onFetch(
+                                partition,
+                                new OffsetRange(
+                                        Math.max(0, position.offset()),
+                                        batch.next().offset()),
+                                fetched.records());
                 batches.add(batch);
                 position = batch.next();
             }

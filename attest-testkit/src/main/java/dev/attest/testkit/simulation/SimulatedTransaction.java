@@ -128,8 +128,10 @@ public final class SimulatedTransaction {
         int coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
         Set<TopicPartition> aborted = selectPartitions(isAborted);
         if (!records.isEmpty() && partitions.stream().anyMatch(partition -> !aborted.contains(partition.getName()))) {
-            cluster.getListener()
-                    .onDecision(sessionId, List.copyOf(records), partition -> !aborted.contains(partition));
+            List<ConsumerRecord<byte[], byte[]>> decided = List.copyOf(records);
+            cluster.getListeners()
+                    .forEach(listener ->
+                            listener.onDecision(sessionId, decided, partition -> !aborted.contains(partition)));
             records.clear();
         }
         for (SimulatedPartition partition : partitions) {

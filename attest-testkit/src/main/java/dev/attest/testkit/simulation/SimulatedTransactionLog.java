@@ -62,7 +62,8 @@ public final class SimulatedTransactionLog {
      */
     public void truncateTo(long offset, Predicate<UUID> isInPartition) {
         resumeFollower(/* isElected= */ true);
-        records.truncateTo(offset, id -> isInPartition.test(id.getProducerId())).forEach(TransactionalId::reloadMetadata);
+        records.truncateTo(offset, id -> isInPartition.test(id.getProducerId()))
+                .forEach(TransactionalId::reloadMetadata);
     }
 
     void appendRecord(TransactionalId id, Runnable undo) {
@@ -110,6 +111,10 @@ public final class SimulatedTransactionLog {
         Predicate<TopicPartition> taken = hasDelayedMarker;
         hasDelayedMarker = null;
         return taken;
+    }
+
+    public boolean hasPendingTear() {
+        return !conflicts.isEmpty();
     }
 
     /** Drops the conflicts that no transaction has met. */

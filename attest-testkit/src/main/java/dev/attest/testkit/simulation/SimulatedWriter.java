@@ -115,6 +115,11 @@ final class SimulatedWriter implements TransactionWriter {
     }
 
     @Override
+    public int getLastLeaderEpoch(TopicPartition partition) {
+        return Objects.requireNonNull(lastCommit).leaderEpochs.getOrDefault(partition, -1);
+    }
+
+    @Override
     public long getProducerId() {
         return firstTransactionId.producerId();
     }
@@ -160,6 +165,7 @@ final class SimulatedWriter implements TransactionWriter {
         private Map<TopicPartition, Long> gapStartOffsets = Map.of();
         private long[] offsets = new long[0];
         private final Map<TopicPartition, Integer> nextSequences = new LinkedHashMap<>();
+        private final Map<TopicPartition, Integer> leaderEpochs = new LinkedHashMap<>();
         private final TransactionId transactionId;
         private int unacknowledgedCount;
 
@@ -169,7 +175,8 @@ final class SimulatedWriter implements TransactionWriter {
                 List<ProducerRecord<byte[], byte[]>> changelog,
                 List<TaskOutputs> tasks) {
             this.number = number;
-            transactionId = new TransactionId(getProducerId(), Math.toIntExact(firstTransactionId.producerEpoch() + number));
+            transactionId =
+                    new TransactionId(getProducerId(), Math.toIntExact(firstTransactionId.producerEpoch() + number));
             this.tasks = tasks;
             outputs.forEach(records::add);
             outputCount = records.size();
@@ -253,6 +260,7 @@ final class SimulatedWriter implements TransactionWriter {
                     nextSequences.merge(partition, 1, Integer::sum);
                     offsets[index] = transaction.append(leader, records.get(index));
                     firstOffsets.putIfAbsent(partition, offsets[index]);
+                    leaderEpochs.putIfAbsent(partition, leader.getLeaderEpoch());
                     lastOffsets.put(partition, offsets[index]);
                 }
             }
@@ -312,11 +320,7 @@ final class SimulatedWriter implements TransactionWriter {
             CompletableFuture<Void> confirmation =
                     coordinatorEpoch == cluster.getTransactionLog().getElectionCount()
                             ? CompletableFuture.completedFuture(null)
-                            : new MarkerCheck(
-                                            this::readBatches,
-                                            this::createRetryDelay,
-                                            transactionId,
-                                            lastOffsets)
+                            : new MarkerCheck(this::readBatches, this::createRetryDelay, transactionId, lastOffsets)
                                     .getResult();
             continueAfter(
                     confirmation,

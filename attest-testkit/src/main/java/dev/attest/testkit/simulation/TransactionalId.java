@@ -178,7 +178,8 @@ final class TransactionalId {
                 || state == TransactionState.PREPARE_COMMIT
                 || state == TransactionState.PREPARE_ABORT;
         if (previous == null || !isIncomplete) {
-            metadata = getEpoch() < 0 ? createUninitializedMetadata() : new Metadata(metadata.producer(), state, null, 0);
+            metadata =
+                    getEpoch() < 0 ? createUninitializedMetadata() : new Metadata(metadata.producer(), state, null, 0);
             return;
         }
         SimulatedTransaction transaction = previous.reload(metadata.partitionCount());

@@ -14,13 +14,12 @@ final class UndoLog<K> {
     private record Change<K>(long offset, K key, Runnable undo) {}
 
     private final Deque<Change<K>> changes = new ArrayDeque<>();
-    private long startOffset;
     private long endOffset;
 
     void append(K key, Runnable undo) {
         changes.add(new Change<>(endOffset++, key, undo));
         if (changes.size() > MAX_RECORD_COUNT) {
-            startOffset = changes.remove().offset() + 1;
+            changes.remove();
         }
     }
 
@@ -29,11 +28,8 @@ final class UndoLog<K> {
         return endOffset;
     }
 
-    /** Undoes the records of the selected keys from {@code offset} on, and returns the keys that had any. */
+    /** Undoes the retained records of the selected keys from {@code offset} on, and returns the keys that had any. */
     Set<K> truncateTo(long offset, Predicate<K> isSelected) {
-        if (offset < startOffset) {
-            throw new IllegalArgumentException("offset " + offset + " is below the start offset " + startOffset);
-        }
         Set<K> keys = new LinkedHashSet<>();
         for (Iterator<Change<K>> iterator = changes.descendingIterator(); iterator.hasNext(); ) {
             Change<K> change = iterator.next();
