@@ -2,6 +2,7 @@ package dev.attest.bench;
 
 import dev.attest.bench.copy.CopyCommand;
 import dev.attest.bench.jobs.JobsCommand;
+import dev.attest.bench.jobs.StagesCommand;
 import dev.attest.bench.peer.streams.StreamsRestore;
 import dev.attest.bench.peer.streams.StreamsSnapshot;
 import dev.attest.bench.recovery.RecoveryCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
             RecoveryCommand.class,
             CopyCommand.class,
             JobsCommand.class,
+            StagesCommand.class,
             StoreBenchmark.class,
             StreamsSnapshot.class,
             StreamsRestore.class

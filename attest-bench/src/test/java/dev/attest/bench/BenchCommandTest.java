@@ -17,6 +17,8 @@ class BenchCommandTest {
             recovery --time-limit-seconds=0          | --time-limit-seconds is 0
             recovery --faults=flood                  | --faults has 'flood'
             recovery --faults=kill-broker --brokers=1 | --brokers is 1
+            stages --systems=streams                 | --systems has 'streams'
+            stages --systems=attest --runs=0         | must be at least 1
             """)
     void refusesBadOptionsBeforeStartingBrokers(String arguments, String expectedMessage) {
         StringWriter errors = new StringWriter();

@@ -36,6 +36,10 @@ final class EventWriter implements AutoCloseable {
         random = new SplittableRandom(seed);
         model = new JobModel(spec);
         timeMs = EARLIEST_TIME_MS / spec.windowMs() * spec.windowMs() + WINDOW_OFFSET_MS;
+        producer = createBacklogProducer(bootstrapServers, spec);
+    }
+
+    static KafkaProducer<String, String> createBacklogProducer(String bootstrapServers, JobSpec spec) {
         Map<String, Object> properties = Map.ofEntries(
                 Map.entry("bootstrap.servers", bootstrapServers),
                 Map.entry("transactional.id", "input-of-" + spec.applicationId()),
@@ -43,8 +47,9 @@ final class EventWriter implements AutoCloseable {
                 Map.entry("compression.type", "lz4"),
                 Map.entry("batch.size", 64 << 10),
                 Map.entry("linger.ms", 100));
-        producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+        var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
         producer.initTransactions();
+        return producer;
     }
 
     ResultDigest getExpectedResults() {

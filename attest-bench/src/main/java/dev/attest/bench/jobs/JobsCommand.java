@@ -6,18 +6,10 @@ import dev.attest.bench.system.SystemUnderTest;
 import dev.attest.bench.testbed.Host;
 import dev.attest.bench.testbed.Testbed;
 import dev.attest.bench.testbed.TestbedOptions;
-import dev.attest.bench.testbed.Topic;
 import dev.attest.harness.cluster.ChildProcess;
-import dev.attest.harness.cluster.ClusterAdmin;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,23 +88,16 @@ public final class JobsCommand implements Callable<Integer> {
 
     private double measureRate(Testbed testbed, SystemUnderTest system, JobSpec spec, InputShape shape, long seed)
             throws IOException {
-        for (String topic : List.of(spec.getEventTopic(), spec.getTableTopic(), spec.getResultTopic())) {
-            ClusterAdmin.createTopic(testbed.getCluster().getAdmin(), topic, partitionCount, Map.of());
-        }
         String servers = testbed.getCluster().getBootstrapServers();
-        Path directory = Files.createTempDirectory("attest-job");
-        try (EventWriter input = new EventWriter(servers, spec, shape, partitionCount, seed);
-                ResultReader results =
-                        new ResultReader(new Topic(testbed.getCluster(), spec.getResultTopic(), partitionCount));
-                ChildProcess worker = createWorker(testbed, system, spec, directory)) {
+        try (JobDeployment deployment = new JobDeployment(testbed, spec, partitionCount, system::createJobsCommand);
+                EventWriter input = new EventWriter(servers, spec, shape, partitionCount, seed);
+                ResultReader results = deployment.openResults()) {
+            ChildProcess worker = deployment.getWorker();
             // The worker starts after this commit, so it reads a table before the events that need it.
             input.writeBacklog(roundUp(FIRST_BACKLOG_EVENT_COUNT, spec));
             input.commitBacklog();
             long startNanos = System.nanoTime();
-            worker.start();
-            // The JVM sizes itself for one core at its start. Further cores then let its compilers finish sooner.
-            Host.sleep(Duration.ofSeconds(1));
-            testbed.getAllCores().confineProcess(worker.getHandle());
+            deployment.startWorker();
             results.verifyResults(input.getExpectedResults(), worker);
             double rate = roundUp(FIRST_BACKLOG_EVENT_COUNT, spec) / getSecondsSince(startNanos);
             do {
@@ -120,9 +105,6 @@ public final class JobsCommand implements Callable<Integer> {
             } while (Host.getCpuSeconds(worker) < warmUpSeconds);
             testbed.getWorkerCores().confineProcess(worker.getHandle());
             return runBacklog(roundUp(rate * measuredSeconds, spec), input, results, worker);
-        } finally {
-            Host.deleteDirectory(directory);
-            deleteTopics(testbed.getCluster().getAdmin());
         }
     }
 
@@ -143,23 +125,5 @@ public final class JobsCommand implements Callable<Integer> {
 
     private static long roundUp(double eventCount, JobSpec spec) {
         return (long) Math.ceil(eventCount / spec.windowMs()) * spec.windowMs();
-    }
-
-    private static ChildProcess createWorker(Testbed testbed, SystemUnderTest system, JobSpec spec, Path directory) {
-        List<String> command = new ArrayList<>(system.createJobsCommand(directory));
-        command.add("bootstrap.servers=" + testbed.getCluster().getBootstrapServers());
-        command.add("state.dir=" + directory.resolve("state"));
-        command.addAll(spec.formatArguments());
-        return new ChildProcess(
-                testbed.getWorkerCores().confineCommand(command),
-                Map.of(),
-                directory.resolve("worker.log"),
-                ChildProcess.Lifetime.ATTACHED);
-    }
-
-    private static void deleteTopics(Admin admin) {
-        ClusterAdmin.getResult(
-                admin.deleteTopics(ClusterAdmin.getResult(admin.listTopics().names()))
-                        .all());
     }
 }

@@ -4,6 +4,8 @@ import dev.attest.bench.testbed.Topic;
 import dev.attest.harness.cluster.ChildProcess;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -28,12 +30,18 @@ final class ResultReader implements AutoCloseable {
 
     /** Waits for as many results as {@code expected} has, and throws if they differ. */
     void verifyResults(ResultDigest expected, ChildProcess worker) {
+        verifyResults(expected, worker, record -> {});
+    }
+
+    /** Also passes each result to {@code observer} when it arrives. */
+    void verifyResults(ResultDigest expected, ChildProcess worker, Consumer<ConsumerRecord<String, String>> observer) {
         long progressNanos = System.nanoTime();
         while (results.getCount() < expected.getCount()
                 && System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos()) {
             worker.requireAlive();
             ConsumerRecords<String, String> records = consumer.poll(Duration.ofMillis(100));
             records.forEach(record -> results.addResult(record.key(), record.value()));
+            records.forEach(observer);
             progressNanos = records.isEmpty() ? progressNanos : System.nanoTime();
         }
         results.requireEqual(expected);

@@ -32,13 +32,16 @@ public record AttestSystem(String name, Path launcher, List<String> properties) 
                 "--config=" + writeConfigFile(spec));
     }
 
-    /** Uses the launcher's jars, but only the JVM options that the manual recommends to users of the library. */
     @Override
     public List<String> createJobsCommand(Path temporaryDirectory) {
+        return createLibraryCommand(AttestJobs.class, temporaryDirectory);
+    }
+
+    /** Uses the launcher's jars, but only the JVM options that the manual recommends to users of the library. */
+    public List<String> createLibraryCommand(Class<?> mainClass, Path temporaryDirectory) {
         List<String> command = PeerCommand.createJavaCommand(1, temporaryDirectory);
         String classPath = PeerCommand.findJar("attest-bench") + ":" + launcher.resolveSibling("../lib/*");
-        command.addAll(
-                List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-cp", classPath, AttestJobs.class.getName()));
+        command.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-cp", classPath, mainClass.getName()));
         command.addAll(properties);
         return command;
     }

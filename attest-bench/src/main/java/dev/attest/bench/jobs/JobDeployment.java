@@ -1,0 +1,69 @@
+package dev.attest.bench.jobs;
+
+import dev.attest.bench.testbed.Host;
+import dev.attest.bench.testbed.Testbed;
+import dev.attest.bench.testbed.Topic;
+import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.ClusterAdmin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
+
+/** The topics, the state directory and the worker of one measurement. Closing it deletes all topics of the testbed. */
+final class JobDeployment implements AutoCloseable {
+    private final Testbed testbed;
+    private final Topic resultTopic;
+    private final Path directory;
+    private final ChildProcess worker;
+
+    /** {@code commandFactory} receives a temporary directory. */
+    JobDeployment(Testbed testbed, JobSpec spec, int partitionCount, Function<Path, List<String>> commandFactory)
+            throws IOException {
+        this.testbed = testbed;
+        for (String topic : List.of(spec.getEventTopic(), spec.getTableTopic(), spec.getResultTopic())) {
+            ClusterAdmin.createTopic(testbed.getCluster().getAdmin(), topic, partitionCount, Map.of());
+        }
+        resultTopic = new Topic(testbed.getCluster(), spec.getResultTopic(), partitionCount);
+        directory = Files.createTempDirectory("attest-job");
+        List<String> command = new ArrayList<>(commandFactory.apply(directory));
+        command.add("bootstrap.servers=" + testbed.getCluster().getBootstrapServers());
+        command.add("state.dir=" + directory.resolve("state"));
+        command.addAll(spec.formatArguments());
+        worker = new ChildProcess(
+                testbed.getWorkerCores().confineCommand(command),
+                Map.of(),
+                directory.resolve("worker.log"),
+                ChildProcess.Lifetime.ATTACHED);
+    }
+
+    ChildProcess getWorker() {
+        return worker;
+    }
+
+    ResultReader openResults() {
+        return new ResultReader(resultTopic);
+    }
+
+    /** The JVM sizes itself for one core at its start. Further cores then let its compilers finish sooner. */
+    void startWorker() {
+        worker.start();
+        Host.sleep(Duration.ofSeconds(1));
+        testbed.getAllCores().confineProcess(worker.getHandle());
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+        Host.deleteDirectory(directory);
+        Admin admin = testbed.getCluster().getAdmin();
+        ClusterAdmin.getResult(
+                admin.deleteTopics(ClusterAdmin.getResult(admin.listTopics().names()))
+                        .all());
+    }
+}
