@@ -20,6 +20,7 @@
     <module>attest-runtime</module>
     <module>attest-testkit</module>
     <module>attest-payments</module>
+    <module>attest-recovery</module>
     <module>attest-examples</module>
     <module>attest-broker</module>
     <module>attest-broker/latest</module>
@@ -92,6 +93,11 @@
       <dependency>
         <groupId>dev.attest</groupId>
         <artifactId>attest-payments</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.attest</groupId>
+        <artifactId>attest-recovery</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.attest</groupId>
-      <artifactId>attest-payments</artifactId>
+      <artifactId>attest-recovery</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
@@ -26,21 +26,6 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.3.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
-    </dependency>
-    <dependency>
-      <groupId>commons-codec</groupId>
-      <artifactId>commons-codec</artifactId>
-      <version>1.19.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
-      <artifactId>attest-payments</artifactId>
+      <artifactId>attest-recovery</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
