@@ -10,4 +10,6 @@
 
 **Cost.** At level 1, one fetch or a binary search per task and process. The search ends at the rebuild start, so frequent restarts can retain two windows. A replay can pause for a snapshot.
 
-**Open.** Buckets that are already wide. Narrowing them needs new digests and labels for every run, and was not attempted. A run stores one digest per bucket, which can be summed into wider buckets but not split, so stored runs could not be verified against a narrower layout without a migration.
+**Buckets that are already wide** stayed open for a release, on a wrong premise: that narrowing needs new digests for every run. A run stores one digest per bucket, which can be summed but not split. But only buckets with entries need to stay whole. When the window has shrunk, a commit now records a boundary above the highest timestamp. Buckets below it keep their width, and later ones are narrow, so the old entries leave one window later and no run is rewritten.
+
+The first sketch dropped the boundary once the floor had passed it. A lagging copy's old run would then have had a bucket that contains the floor, and its expired entries would have counted. So the layout keeps the boundary and counts the narrowings. That costs 7 bytes in each commit, only for a set whose window has shrunk. `BucketWidthTest.copiesAgreeWhileTheWindowChanges` changes the window at random across replays and rebuilds.

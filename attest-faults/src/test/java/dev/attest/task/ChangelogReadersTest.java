@@ -6,7 +6,7 @@ import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.MigrationReader;
-import dev.attest.store.FormatVersion;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ class ChangelogReadersTest extends LocalCopyTestBase {
     void migrationReadsTheChangelogWithinTheBudgetWhileCommitsContinue() {
         TaskStore store = createCopy(startMonitor()).open();
         IntStream.range(0, 5).forEach(unused -> appendCommit(store));
-        store.setMinFormatVersion(FormatVersion.V2);
+        store.setFeatureLevel(FeatureLevel.LATEST);
         appendCommit(store);
         store.requestCheckpoint();
         IntStream.range(0, 3).forEach(store::runMaintenance);
@@ -57,7 +57,7 @@ class ChangelogReadersTest extends LocalCopyTestBase {
     /** The first and the fourth commit carry the schema. */
     private List<Long> appendCommitsWithTwoSchemas() {
         TaskStore store = createCopy(startMonitor()).open();
-        store.setMinFormatVersion(FormatVersion.V2);
+        store.setFeatureLevel(FeatureLevel.LATEST);
         List<Long> offsets = new ArrayList<>();
         for (int commitCount : List.of(3, 2)) {
             WriteBuffer buffer = store.openWriteBuffer(List.of(SET));

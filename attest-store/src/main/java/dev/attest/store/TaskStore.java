@@ -33,10 +33,15 @@ public interface TaskStore extends AutoCloseable {
     void setInputLag(long recordCount);
 
     /**
-     * Sets the format of the commits that are sealed from now on, unless their parent has a newer one. It is
-     * {@link FormatVersion#V1} at first, and can rise while a write buffer is open.
+     * Limits the commits that are sealed from now on, though none has an older format than its parent. It is
+     * {@link FeatureLevel#LEVEL_1} at first, and can rise while a write buffer is open.
      */
-    void setMinFormatVersion(FormatVersion version);
+    void setFeatureLevel(FeatureLevel level);
+
+    /** Sets the lowest feature level that has {@code version}. */
+    default void setMinFormatVersion(FormatVersion version) {
+        setFeatureLevel(FeatureLevel.fromNumber(version.getNumber()));
+    }
 
     /** Returns whether lookups run at full speed. After opening, they read filters from disk until those are loaded. */
     boolean isWarm();

@@ -41,7 +41,7 @@ final class FormatFixture {
                 record.encodeParts(400).forEach(part -> lines.add(HexFormat.of().formatHex(part)));
         try (StateDirectory directory = openDirectory(output.resolve("state"))) {
             TaskStore store = directory.openTask(IDENTITY);
-            store.setMinFormatVersion(version);
+            store.setFeatureLevel(version == FormatVersion.V1 ? FeatureLevel.LEVEL_1 : FeatureLevel.LEVEL_3);
             WriteBuffer buffer = store.openWriteBuffer(DEFINITIONS);
             for (int index = 1; index <= COMMIT_COUNT; index++) {
                 buffer.getKeyValueStore("totals").put(createKey(index), createValue(index));

@@ -57,7 +57,7 @@ class PackedCommitFixtureTest {
         List<String> lines = new ArrayList<>();
         try (StateDirectory directory = FormatFixture.openDirectory(path)) {
             TaskStore store = directory.openTask(FormatFixture.IDENTITY);
-            store.setMinFormatVersion(FormatVersion.V2);
+            store.setFeatureLevel(FeatureLevel.LATEST);
             WriteBuffer buffer = store.openWriteBuffer(FormatFixture.DEFINITIONS);
             for (int commit = 0; commit < COMMIT_COUNT; commit++) {
                 for (int entry = 0; entry < ENTRY_COUNT; entry++) {

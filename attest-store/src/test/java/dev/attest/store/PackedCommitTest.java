@@ -38,7 +38,7 @@ class PackedCommitTest {
                 Runnable::run,
                 new SplittableRandom(1))) {
             TaskStore store = directory.openTask(FormatFixture.IDENTITY);
-            store.setMinFormatVersion(FormatVersion.V2);
+            store.setFeatureLevel(FeatureLevel.LATEST);
             WriteBuffer buffer = store.openWriteBuffer(PaymentCommits.DEFINITIONS);
             for (int index = 0; index < 50_000; index++) {
                 payments.addEvents(buffer, 20);
@@ -60,7 +60,7 @@ class PackedCommitTest {
                 StateDirectory second = FormatFixture.openDirectory(path.resolve("second"))) {
             TaskStore owner = first.openTask(FormatFixture.IDENTITY);
             TaskStore standby = second.openTask(FormatFixture.IDENTITY);
-            owner.setMinFormatVersion(FormatVersion.V2);
+            owner.setFeatureLevel(FeatureLevel.LATEST);
             WriteBuffer buffer = owner.openWriteBuffer(FormatFixture.DEFINITIONS);
             for (int offset = 0; offset < 400; offset++) {
                 String prefix = drawText(random, "xy", 12);

@@ -40,7 +40,7 @@ class SnapshotTest {
                 Runnable::run,
                 new SplittableRandom(1));
         store = directory.openTask(new TaskIdentity("cluster", new UUID(1, 1), 0));
-        store.setMinFormatVersion(FormatVersion.V2);
+        store.setFeatureLevel(FeatureLevel.LATEST);
     }
 
     @AfterEach
@@ -78,13 +78,13 @@ class SnapshotTest {
 
     @Test
     void digestsMigrateAfterItsFirstEntriesHaveExpired() {
-        store.setMinFormatVersion(FormatVersion.V1);
+        store.setFeatureLevel(FeatureLevel.LEVEL_1);
         WriteBuffer buffer = store.openWriteBuffer(List.of(SEEN));
         for (int seconds = 0; seconds < 1_000; seconds++) {
             buffer.getWindowedSet("seen").add(encodeKey(seconds), encodeKey(seconds), seconds);
         }
         commitBuffer(buffer, 1_000);
-        store.setMinFormatVersion(FormatVersion.V2);
+        store.setFeatureLevel(FeatureLevel.LATEST);
         commitBuffer(buffer, 1_000);
         long firstSequence = store.getLastCommit().header().sequence() + 1;
         writeSnapshot(() -> {});

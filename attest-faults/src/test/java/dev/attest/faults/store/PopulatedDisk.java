@@ -1,6 +1,7 @@
 package dev.attest.faults.store;
 
 import dev.attest.store.Evidence;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.testkit.simulation.SimulatedDisk;
@@ -46,7 +47,7 @@ record PopulatedDisk(SimulatedDisk disk, ModelLog log) {
 
     private void addCommits(long seed, int commitCount, FormatVersion version) {
         try (StoreProcess process = new StoreProcess(disk, seed)) {
-            process.store.setMinFormatVersion(version);
+            process.store.setFeatureLevel(version == FormatVersion.V1 ? FeatureLevel.LEVEL_1 : FeatureLevel.LEVEL_3);
             new RandomWorkload(process, log, seed, 300).runCommits(commitCount);
             process.drainBackgroundWork();
         }

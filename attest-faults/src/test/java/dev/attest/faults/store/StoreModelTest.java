@@ -7,6 +7,7 @@ import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreOptions;
@@ -43,7 +44,7 @@ class StoreModelTest {
         for (int round = 0; round < 10; round++) {
             SimulatedDisk disk = disks.get(random.nextInt(2));
             try (StoreProcess process = new StoreProcess(disk.mount(), options, random.nextLong())) {
-                process.store.setMinFormatVersion(round < seed % 8 ? FormatVersion.V1 : FormatVersion.V2);
+                process.store.setFeatureLevel(round < seed % 8 ? FeatureLevel.LEVEL_1 : FeatureLevel.LATEST);
                 process.assertEvidenceIsTrue(log);
                 if (random.nextInt(4) == 0) {
                     process.store.wipe();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
-import dev.attest.store.FormatVersion;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreException;
@@ -43,7 +43,7 @@ final class StoreProcess implements AutoCloseable {
         directory = StateDirectories.open(fileSystem, APPLICATION_DIRECTORY, options, jobs::add, random);
         try {
             store = directory.openTask(IDENTITY);
-            store.setMinFormatVersion(FormatVersion.V2);
+            store.setFeatureLevel(FeatureLevel.LATEST);
         } catch (StoreException e) {
             directory.close();
             throw e;

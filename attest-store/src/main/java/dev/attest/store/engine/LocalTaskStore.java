@@ -8,6 +8,7 @@ import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.PinnedCheckpoint;
@@ -41,7 +42,7 @@ final class LocalTaskStore implements TaskStore {
     private @Nullable TaskWriteBuffer buffer;
     private @Nullable BackgroundJob wipeJob;
     private CopyRole role = CopyRole.STANDBY;
-    private FormatVersion minVersion = FormatVersion.V1;
+    private FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
 
     /** Why only {@link #wipe} and {@link #close} are allowed, if so. */
     private @Nullable String failure;
@@ -130,8 +131,8 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
-    public void setMinFormatVersion(FormatVersion version) {
-        minVersion = version;
+    public void setFeatureLevel(FeatureLevel level) {
+        featureLevel = level;
     }
 
     @Override
@@ -218,7 +219,7 @@ final class LocalTaskStore implements TaskStore {
         requireComplete();
         dropBuffer();
         runOrFail(() -> buffer = new TaskWriteBuffer(
-                state, definitions, new CommitEncoder(shared.options().sweepSlackBytes()), () -> minVersion));
+                state, definitions, new CommitEncoder(shared.options().sweepSlackBytes()), () -> featureLevel));
         return Objects.requireNonNull(buffer);
     }
 

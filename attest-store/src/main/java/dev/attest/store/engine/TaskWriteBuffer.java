@@ -5,6 +5,7 @@ import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
@@ -19,6 +20,7 @@ import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.kv.KeyValueTable;
+import dev.attest.store.table.SharedKeys;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableCommit;
 import dev.attest.store.table.WindowedSetTable;
@@ -36,7 +38,7 @@ final class TaskWriteBuffer implements WriteBuffer {
     private final TaskState state;
     private final Map<String, TaskState.Store> stores = new LinkedHashMap<>();
     private final CommitEncoder encoder;
-    private final Supplier<FormatVersion> minVersion;
+    private final Supplier<FeatureLevel> featureLevel;
     private final int[] previousSectionBytes;
     private @Nullable CommitHash sealedHash;
     private SweepBudget sweepBudget = new SweepBudget();
@@ -47,10 +49,10 @@ final class TaskWriteBuffer implements WriteBuffer {
             TaskState state,
             List<StoreDefinition> definitions,
             CommitEncoder encoder,
-            Supplier<FormatVersion> minVersion) {
+            Supplier<FeatureLevel> featureLevel) {
         state.verifyDigest();
         this.encoder = encoder;
-        this.minVersion = minVersion;
+        this.featureLevel = featureLevel;
         this.state = state;
 
         // Windowed sets are sealed first, because their rebuild start paces the sweeps.
@@ -136,14 +138,18 @@ final class TaskWriteBuffer implements WriteBuffer {
                     isDropped ? "the write buffer was dropped" : "the previous sealed record was not applied");
         }
         CommitPoint parent = state.getLastCommit();
+        FeatureLevel level = featureLevel.get();
+        FormatVersion minVersion = FormatVersion.forFeatureLevel(level.getNumber());
         CommitChain chain = parent == null
-                ? new CommitChain(null, 0, sessionId, claimOffset, minVersion.get())
-                : new CommitChain(parent.header(), parent.offset() + 1, sessionId, claimOffset, minVersion.get());
+                ? new CommitChain(null, 0, sessionId, claimOffset, minVersion)
+                : new CommitChain(parent.header(), parent.offset() + 1, sessionId, claimOffset, minVersion);
         TableCommit commit = new TableCommit(
                 chain.getNextPosition().sequence(),
                 encoder.getStartOffset(chain),
                 progress.streamTimeMs(),
-                chain.getNextVersion());
+                chain.getNextVersion(),
+                level,
+                new SharedKeys());
         // The new digest derives from those in memory, so damage to them would reach the changelog.
         state.verifyDigest();
         long stateDigest = 0;

@@ -22,8 +22,8 @@ final class BucketDigests {
     }
 
     static BucketDigests readFrom(ByteReader input) {
-        BucketDigests digests = new BucketDigests(
-                new BucketLayout(input.readVarIntAtMost(BucketLayout.MAX_WIDTH_BITS), input.readVarLong()));
+        int code = input.readVarIntAtMost(BucketLayout.MAX_CODE);
+        BucketDigests digests = new BucketDigests(BucketLayout.readFrom(input, code, input.readVarLong()));
         for (int count = input.readCount(); count > 0; count--) {
             digests.addToBucket(input.readVarLong(), input.readVarLong(), input.readLong());
         }
@@ -31,8 +31,9 @@ final class BucketDigests {
     }
 
     void writeTo(ByteWriter output) {
-        output.writeVarLong(layout.widthBits());
+        output.writeVarLong(layout.getCode());
         output.writeVarLong(layout.floor());
+        layout.writeNarrowing(output);
         output.writeVarLong(length / STRIDE);
         for (int position = 0; position < length; position += STRIDE) {
             output.writeVarLong(values[position]);
@@ -45,6 +46,16 @@ final class BucketDigests {
         return layout;
     }
 
+    /** Returns these digests in a layout that can take the entries of a commit with {@code current}. */
+    BucketDigests followNarrowing(BucketLayout current) {
+        if (current.narrowing().count() == layout.narrowing().count()) {
+            return this;
+        }
+        BucketDigests converted = new BucketDigests(current);
+        converted.addAll(this);
+        return converted;
+    }
+
     void addEntry(long hash, long timestamp) {
         addTerm(PairHasher.getDigestTerm(hash, timestamp), timestamp);
     }
@@ -52,7 +63,7 @@ final class BucketDigests {
     /** Adds an entry whose digest term is known. */
     void addTerm(long digestTerm, long timestamp) {
         if (timestamp >= layout.floor()) {
-            addToBucket(timestamp >> layout.widthBits(), 1, digestTerm);
+            addToBucket(layout.getIndex(timestamp), 1, digestTerm);
         }
     }
 
@@ -94,11 +105,11 @@ final class BucketDigests {
     }
 
     private int findFirstPosition(BucketLayout current) {
-        return findPosition(current.floor() >> layout.widthBits());
+        return current.hasRetired(layout) ? length : findPosition(layout.getIndex(current.floor()));
     }
 
     private long getIndex(int position, BucketLayout current) {
-        return values[position] >> (current.widthBits() - layout.widthBits());
+        return current.getIndex(layout.getStart(values[position]));
     }
 
     private void addToBucket(long index, long count, long digest) {

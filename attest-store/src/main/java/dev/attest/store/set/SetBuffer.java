@@ -1,10 +1,12 @@
 package dev.attest.store.set;
 
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.table.TableCommit;
 import java.util.Iterator;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /** Access to the uncommitted layers of a windowed set, and the batch of announced lookups. */
 final class SetBuffer implements WindowedSetBuffer {
@@ -131,21 +133,29 @@ final class SetBuffer implements WindowedSetBuffer {
 
     /**
      * Returns the state after {@code commit}, which seals the open layer with the entries of {@code added}. {@code
-     * minTimestamp} is the lowest of those and the committed entries.
+     * minTimestamp} and {@code maxTimestamp} bound those and the committed entries.
      */
-    SetState advanceState(TableCommit commit, DigestSummary added, long minTimestamp, boolean hasDigests) {
+    SetState advanceState(
+            TableCommit commit, DigestSummary added, long minTimestamp, LongSupplier maxTimestamp, boolean hasDigests) {
         // The first writer of a set can have an earlier time than the task, and the floor never decreases.
         long timeSeconds = expiryTimeMs.orElse(commit.streamTimeMs()) / 1000;
         long expiryFloor = state.inserted().count() + added.count() == 0
                 ? state.expiryFloor()
                 : state.getMinLiveTimestamp(timeSeconds, windowSeconds);
-        // Buckets never narrow, so a longer window widens them only as far as the set has filled it.
+        // Buckets with entries never narrow, so a longer window widens them only as far as the set has filled it.
         long spanSeconds = Math.min(
                 expiryFloor == 0 ? windowSeconds : Math.max(0, timeSeconds - expiryFloor),
                 Math.max(MAX_UNFILLED_SPAN_SECONDS, timeSeconds - minTimestamp));
         BucketLayout buckets = commit.version() == FormatVersion.V1
                 ? null
                 : state.getOrCreateBuckets().advanceTo(expiryFloor, spanSeconds);
+        if (buckets != null
+                && commit.level().isAtLeast(FeatureLevel.LEVEL_4)
+                && state.hasDigests()
+                && buckets.canNarrow(windowSeconds)) {
+            buckets = buckets.narrowAbove(maxTimestamp.getAsLong())
+                    .advanceTo(expiryFloor, Math.min(windowSeconds, spanSeconds));
+        }
         state = new SetState(
                 state.inserted().plus(added), expiryFloor, windowSeconds, buckets, buckets != null && hasDigests);
         if (cursor == announced.getSize()) {

@@ -42,8 +42,9 @@ record SetState(
     static SetState readFrom(ByteReader input, long windowSeconds, FormatVersion version) {
         DigestSummary inserted = DigestSummary.readFrom(input);
         long expiryFloor = input.readVarLong();
-        int code = version == FormatVersion.V1 ? 0 : input.readVarIntAtMost(2 * BucketLayout.MAX_WIDTH_BITS + 3);
-        BucketLayout buckets = code < 2 ? null : new BucketLayout(code / 2 - 1, expiryFloor - input.readVarLong());
+        int code = version == FormatVersion.V1 ? 0 : input.readVarIntAtMost(2 * BucketLayout.MAX_CODE + 3);
+        BucketLayout buckets =
+                code < 2 ? null : BucketLayout.readFrom(input, code / 2 - 1, expiryFloor - input.readVarLong());
         return new SetState(inserted, expiryFloor, windowSeconds, buckets, buckets != null && code % 2 == 1);
     }
 
@@ -55,21 +56,27 @@ record SetState(
         }
         if (buckets != null) {
             output.writeVarLong(expiryFloor - buckets.floor());
+            buckets.writeNarrowing(output);
         }
     }
 
     private int encodeBucketFields() {
-        return buckets == null ? 0 : 2 * (buckets.widthBits() + 1) + (hasDigests ? 1 : 0);
+        return buckets == null ? 0 : 2 * (buckets.getCode() + 1) + (hasDigests ? 1 : 0);
     }
 
     /** Returns the set's term of the state digest. {@code retained} combines the buckets, if the digest covers them. */
     long computeDigest(Supplier<DigestSummary> retained) {
         DigestSummary covered = hasDigests ? retained.get() : DigestSummary.ZERO;
         Hasher64 hasher = Hashing.xxh3_64();
-        return hasher.hashLongLongLongToLong(
+        long digest = hasher.hashLongLongLongToLong(
                 hasher.hashLongLongLongToLong(inserted.count(), inserted.digest(), expiryFloor),
                 hasher.hashLongLongLongToLong(windowSeconds, getRetentionFloor(), encodeBucketFields()),
                 hasher.hashLongLongToLong(covered.count(), covered.digest()));
+        if (buckets == null || !buckets.isNarrowed()) {
+            return digest;
+        }
+        BucketLayout.Narrowing narrowing = buckets.narrowing();
+        return digest + hasher.hashLongLongLongToLong(narrowing.count(), narrowing.widthBits(), narrowing.end());
     }
 
     SetState withWindowSeconds(long value) {

@@ -100,6 +100,9 @@ final class SetTable implements WindowedSetTable {
                     .formatted(commit.sequence(), subject, state.expiryFloor(), next.expiryFloor()));
         }
         startDigests(next.buckets());
+        if (memtableDigests != null && next.buckets() != null) {
+            memtableDigests = memtableDigests.followNarrowing(next.buckets());
+        }
         EntryLog log = memtable.getLog();
         DigestSummary before = log.getDigestSummary();
         int previousLength = log.getLength();
@@ -243,11 +246,7 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public void discardRebuildMarks(RebuildStart loggedStart) {
-        long maxTimestamp = runs.getRuns().stream()
-                .mapToLong(run -> run.getLayout().maxTimestamp())
-                .max()
-                .orElse(SetState.NO_TIMESTAMP);
-        flushedLiveCommits = LiveCommits.createCoarse(loggedStart, maxTimestamp);
+        flushedLiveCommits = LiveCommits.createCoarse(loggedStart, findMaxRunTimestamp());
         liveCommits = flushedLiveCommits.copy();
     }
 
@@ -296,6 +295,7 @@ final class SetTable implements WindowedSetTable {
                         commit,
                         entries.getDigestSummary(),
                         Math.min(entries.getMinTimestamp(), findMinTimestamp()),
+                        () -> Math.max(entries.getMaxTimestamp(), findMaxTimestamp()),
                         state.hasDigests() || isMigrated || isEmpty);
         BucketLayout buckets = next.getOrCreateBuckets();
         BucketDigests added = new BucketDigests(buckets);
@@ -328,6 +328,17 @@ final class SetTable implements WindowedSetTable {
             timestamp = Math.min(timestamp, run.getLayout().minTimestamp());
         }
         return timestamp;
+    }
+
+    private long findMaxTimestamp() {
+        return listLogs().stream().mapToLong(EntryLog::getMaxTimestamp).reduce(findMaxRunTimestamp(), Math::max);
+    }
+
+    private long findMaxRunTimestamp() {
+        return runs.getRuns().stream()
+                .mapToLong(run -> run.getLayout().maxTimestamp())
+                .max()
+                .orElse(SetState.NO_TIMESTAMP);
     }
 
     private List<EntryLog> listLogs() {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.DigestMigration;
-import dev.attest.store.FormatVersion;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.Snapshot;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreDefinition;
@@ -48,7 +48,7 @@ class TransferredRebuildStartTest extends ManifestTestBase {
     void checkpointInsideASnapshotIsRefusedUntilTheNextCheckpoint() throws IOException {
         try (StateDirectory directory = openDirectory()) {
             TaskStore store = directory.openTask(IDENTITY);
-            store.setMinFormatVersion(FormatVersion.V2);
+            store.setFeatureLevel(FeatureLevel.LATEST);
             // The empty store's sweep starts at each commit, so after the rebuild start, which the set holds back.
             WriteBuffer buffer = store.openWriteBuffer(List.of(SET, TOTALS));
             for (int index = 0; index < 200; index++) {
@@ -112,7 +112,7 @@ class TransferredRebuildStartTest extends ManifestTestBase {
     }
 
     private void commitEntry(TaskStore store, StoreDefinition definition) {
-        store.setMinFormatVersion(FormatVersion.V2);
+        store.setFeatureLevel(FeatureLevel.LATEST);
         WriteBuffer buffer = store.openWriteBuffer(List.of(definition));
         byte[] key = {(byte) log.size()};
         if (definition.equals(SET)) {

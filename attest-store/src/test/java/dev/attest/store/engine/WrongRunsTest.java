@@ -8,6 +8,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreDefinition;
@@ -387,7 +388,7 @@ class WrongRunsTest extends ManifestTestBase {
         try (StateDirectory directory = openDirectory()) {
             TaskStore store = directory.openTask(IDENTITY);
             WriteBuffer buffer = store.openWriteBuffer(DEFINITIONS);
-            store.setMinFormatVersion(FormatVersion.V2);
+            store.setFeatureLevel(FeatureLevel.LATEST);
             commitEntry(store, buffer);
             store.requestCheckpoint();
             IntStream.range(0, 20).forEach(second -> store.runMaintenance(1000L * second));
@@ -410,7 +411,7 @@ class WrongRunsTest extends ManifestTestBase {
     private void writeRun(FormatVersion version) {
         try (StateDirectory directory = openDirectory()) {
             TaskStore store = directory.openTask(IDENTITY);
-            store.setMinFormatVersion(version);
+            store.setFeatureLevel(version == FormatVersion.V1 ? FeatureLevel.LEVEL_1 : FeatureLevel.LEVEL_3);
             commitEntry(store, store.openWriteBuffer(DEFINITIONS));
             writeCheckpoint(store);
         }
