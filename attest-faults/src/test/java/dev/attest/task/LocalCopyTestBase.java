@@ -74,7 +74,9 @@ abstract class LocalCopyTestBase {
                                 Definition.create(program.getTopics(), program.getStores())),
                         UUID::randomUUID,
                         taskCount -> null,
-                        List::of));
+                        List::of,
+                        FeatureLevel.MINIMUM,
+                        () -> true));
         runUntil(() -> {
             control.poll(unused -> {});
             monitor.poll();

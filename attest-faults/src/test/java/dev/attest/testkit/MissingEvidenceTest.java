@@ -17,22 +17,19 @@ import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
-import dev.attest.api.WindowedSetSpec;
-import dev.attest.control.ControlRecord;
-import dev.attest.control.ControlWriter;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.HaltPrediction;
-import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Clock;
+import dev.attest.testkit.simulation.ClusterFixture;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -93,47 +90,6 @@ class MissingEvidenceTest {
     }
 
     @Test
-    void rolledBackInputThatIsRecreatedAtLevel1IsReadFromItsStart() {
-        holdLevel();
-        restartWorker(defineForwarding());
-        appendRecord(ADDED, 0, "a", 0);
-        restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
-        assertThat(readResults()).containsExactly("a");
-        restartWorker(defineForwarding());
-
-        cluster.createTopic(ADDED.name(), TASK_COUNT, 1 << 20);
-        appendRecord(ADDED, 0, "b", 0);
-        appendRecord(ADDED, 0, "c", 0);
-        restartWorker(defineForwarding().addInput(ADDED, Processors.forward(OUTPUT)));
-
-        worker.throwNextHalt();
-        assertThat(readResults()).as("results of both topics").containsExactly("a", "b", "c");
-    }
-
-    @Test
-    @KnownBug("results of two IDs")
-    void setBehindAStageWaitsForEachSourceTaskBelowLevel3() {
-        holdLevel();
-        var seen = WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofSeconds(20));
-        for (int partition = 0; partition < TASK_COUNT; partition++) {
-            appendRecord(INPUT, partition, "first", 0);
-            appendRecord(INPUT, partition, "second", MINUTE_MS);
-        }
-
-        restartWorker(createBuilder()
-                .addStore(seen)
-                .addInput(
-                        INPUT,
-                        InputMode.UNTIMED,
-                        task -> record -> task.getOutput(ADDED).emit("key", record.getValue()))
-                .addRepartition(
-                        ADDED,
-                        Processors.deduplicate(seen, record -> record.requireValue(), Processors.forward(OUTPUT))));
-
-        assertThat(readResults()).isNotEmpty().as("results of two IDs").containsExactly("first", "second");
-    }
-
-    @Test
     @KnownBug("results under the slow worker")
     void futureTimestampsStillWaitAfterASlowWorkerTakesOver() {
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
@@ -148,71 +104,29 @@ class MissingEvidenceTest {
     }
 
     @Test
-    void windowBehindAStageWaitsForEachSourceTaskBelowLevel3() {
-        assertWindowCountsALaggingTask(0);
-    }
-
-    @Test
-    @KnownBug("count of the window")
-    void resetOfTheConsumerGroupClosesNoWindowBelowLevel3() {
-        assertWindowCountsALaggingTask(2);
-    }
-
-    private void assertWindowCountsALaggingTask(long groupOffset) {
-        holdLevel();
-        var windows =
-                WindowSpec.tumbling("counts", Serdes.String(), Serdes.Long(), Duration.ofSeconds(1), Duration.ZERO);
-        ApplicationBuilder builder = createBuilder()
-                .addInput(INPUT, InputMode.UNTIMED, Processors.forward(ADDED))
-                .addRepartition(
-                        ADDED,
-                        task -> record -> task.getWindowStore(windows)
-                                .update("key", record.getTimestampMs(), () -> 0L, count -> count + 1))
-                .addWindows(
-                        windows,
-                        task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()));
-        restartWorker(builder);
-        worker.kill();
-        for (int partition = 0; partition < TASK_COUNT; partition++) {
-            appendRecord(INPUT, partition, "key", 0);
-            appendRecord(INPUT, partition, "key", MINUTE_MS);
-        }
-        int lagging = 1 - Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), TASK_COUNT);
-        SimulatedPartition changelog = cluster.getPartition(new TopicPartition(TOPICS.getChangelog(), lagging));
-        changelog.beginOutage();
-        cluster.connect()
-                .publishOffsets(
-                        Map.of(new TopicPartition(INPUT.name(), lagging), new PublishedOffset(groupOffset, "")));
-
-        restartWorker(builder);
-        changelog.endOutage();
-        scheduler.runFor(MINUTE_MS);
-
-        assertThat(readResults()).hasSize(1).as("count of the window").containsExactly("2");
-    }
-
-    @Test
     void timerOfLevel2WaitsForTheStageOfAnUntimedSource() {
-        assertTimerOfLevel2Waits(createBuilder(), InputMode.UNTIMED, ADDED);
+        assertTimerOfLevel2Waits("timer-untimed-source", createBuilder(), InputMode.UNTIMED, ADDED);
     }
 
     @Test
     void timerOfLevel2WaitsForTheStageBesideAnIdleTimedSource() {
         cluster.createTopic(TIMED.name(), TASK_COUNT, 1 << 20);
         assertTimerOfLevel2Waits(
-                createBuilder().addInput(TIMED, InputMode.UNMERGED, task -> record -> {}), InputMode.UNTIMED, ADDED);
+                "timer-idle-timed-source",
+                createBuilder().addInput(TIMED, InputMode.UNMERGED, task -> record -> {}),
+                InputMode.UNTIMED,
+                ADDED);
     }
 
     @Test
     void timerOfLevel2PrecedesTheTimedSourceThatScheduledIt() {
         cluster.createTopic(TIMED.name(), TASK_COUNT, 1 << 20);
-        holdLevel();
+        loadLevel1Fixture("timer-scheduled-by-source");
         restartWorker(addTimerOfFirstRecord(createBuilder())
                 .addInput(TIMED, InputMode.UNMERGED, MissingEvidenceTest::scheduleTimerOfFirstRecord)
                 .addInput(INPUT, InputMode.UNTIMED, Processors.forward(ADDED))
                 .addRepartition(ADDED, task -> record -> {}));
-        appendRecord(TIMED, 0, "first", 0);
-        releaseLevel();
+
         appendRecord(TIMED, 0, "early", 0);
         appendRecord(TIMED, 0, "late", 10 * MINUTE_MS);
         scheduler.runFor(15_000);
@@ -223,7 +137,7 @@ class MissingEvidenceTest {
     @Test
     @KnownBug("order of the timer")
     void timerOfLevel2WaitsForTheStageOfATimedSource() {
-        assertTimerOfLevel2Waits(createBuilder(), InputMode.MERGED, ADDED);
+        assertTimerOfLevel2Waits("timer-timed-source", createBuilder(), InputMode.MERGED, ADDED);
     }
 
     @Test
@@ -232,26 +146,29 @@ class MissingEvidenceTest {
         Topic<String, String> firstStage = Topic.of("first-stage", Serdes.String(), Serdes.String());
         cluster.createTopic(firstStage.name(), TASK_COUNT, 1 << 20);
         assertTimerOfLevel2Waits(
-                createBuilder().addRepartition(firstStage, Processors.forward(ADDED)), InputMode.UNTIMED, firstStage);
+                "timer-second-stage",
+                createBuilder().addRepartition(firstStage, Processors.forward(ADDED)),
+                InputMode.UNTIMED,
+                firstStage);
     }
 
     private void assertTimerOfLevel2Waits(
-            ApplicationBuilder builder, InputMode sourceMode, Topic<String, String> firstStage) {
-        holdLevel();
+            String fixtureName, ApplicationBuilder builder, InputMode sourceMode, Topic<String, String> firstStage) {
+        loadLevel1Fixture(fixtureName);
         restartWorker(addTimerOfFirstRecord(builder)
                 .addInput(
                         INPUT,
                         sourceMode,
                         task -> record -> task.getOutput(firstStage).emit("key", record.getValue()))
                 .addRepartition(ADDED, MissingEvidenceTest::scheduleTimerOfFirstRecord));
-        appendRecord(INPUT, 0, "first", 0);
-        releaseLevel();
+
         for (int partition = 0; partition < TASK_COUNT; partition++) {
             appendRecord(INPUT, partition, "early", 0);
             appendRecord(INPUT, partition, "late", 10 * MINUTE_MS);
         }
         scheduler.runFor(15_000);
 
+        worker.throwNextHalt();
         assertThat(readResults())
                 .hasSize(6)
                 .as("order of the timer")
@@ -274,17 +191,17 @@ class MissingEvidenceTest {
 
     @Test
     void queryFindsARenewedEntryThatAStageWroteAtLevel3() {
-        assertQueryFindsRenewedEntry();
+        assertQueryFindsRenewedEntry(/* hasEntry= */ false);
     }
 
     @Test
     @KnownBug("entry whose renewal waits in the stage")
     void queryFindsARenewedEntryThatAStageWroteBelowLevel3() {
-        holdLevel();
-        assertQueryFindsRenewedEntry();
+        loadLevel1Fixture("stage-entry");
+        assertQueryFindsRenewedEntry(/* hasEntry= */ true);
     }
 
-    private void assertQueryFindsRenewedEntry() {
+    private void assertQueryFindsRenewedEntry(boolean hasEntry) {
         var store = KeyValueSpec.of("store", Serdes.String(), Serdes.String()).withTimeToLive(Duration.ofMinutes(10));
         ApplicationBuilder builder = createBuilder()
                 .addStore(store)
@@ -307,8 +224,10 @@ class MissingEvidenceTest {
             return result.join();
         };
         restartWorker(builder);
-        appendRecord(INPUT, receiver, "key", 0);
-        releaseLevel();
+        if (!hasEntry) {
+            appendRecord(INPUT, receiver, "key", 0);
+        }
+        scheduler.runFor(30_000);
         assertThat(readEntry.get()).isEqualTo("present");
         worker.kill();
         for (int partition = 0; partition < TASK_COUNT; partition++) {
@@ -374,19 +293,6 @@ class MissingEvidenceTest {
             afterEachSecond.accept(driver);
         }
         return driver.readOutput(OUTPUT).stream().map(InputRecord::requireValue).toList();
-    }
-
-    /** Processes the pending input first. */
-    private void releaseLevel() {
-        scheduler.runFor(15_000);
-        var unused = new ControlWriter(cluster.connect(), TOPICS.getControl())
-                .appendTombstone(new ControlRecord.LevelHold());
-        scheduler.runFor(15_000);
-    }
-
-    private void holdLevel() {
-        var hold = new ControlWriter(cluster.connect(), TOPICS.getControl()).append(new ControlRecord.LevelHold());
-        assertThat(scheduler.runUntil(hold::isDone, 10_000)).isTrue();
     }
 
     @Test
@@ -457,6 +363,11 @@ class MissingEvidenceTest {
 
         assertThatThrownBy(worker::throwNextHalt).hasMessageContaining("delete.retention.ms");
         assertThat(prediction).as("predicted halt after a compaction gap").contains("delete.retention.ms");
+    }
+
+    /** Loads the topics that an older release has left after the first input record of the test. */
+    private void loadLevel1Fixture(String name) {
+        ClusterFixture.loadFile(Path.of("src/test/resources/level-1", name + ".txt"), cluster, scheduler);
     }
 
     private static ApplicationBuilder createBuilder() {

@@ -98,7 +98,7 @@ public final class CommitCycle implements AutoCloseable {
     public void expectTask(int partition) {
         arrivals.startAcquisition(partition, scheduling.getNowMs());
         Session session = getReadySession();
-        if (session != null && session.getProducers().getSpareWriter() != null) {
+        if (session != null) {
             session.getProducers().getSpareWriter().expectCommit(partition);
         }
     }
@@ -209,7 +209,7 @@ public final class CommitCycle implements AutoCloseable {
         if (tasks.isEmpty() || !scheduling.hasReached(arrivals.getDeadlineMs(committer.getLastLatencyMs()))) {
             return false;
         }
-        if (session.getProducers().getSpareWriter() == null || !committer.pollSpareWriter()) {
+        if (!committer.pollSpareWriter()) {
             commitAtMs = Math.min(commitAtMs, scheduling.getNowMs());
             resumeFetches();
             return false;

@@ -114,8 +114,7 @@ final class Committer {
         }
         sweepBudget.setRemainingBytes(sizeLimit.computeSweepBytes(stagedBytes, tasks.size()));
         Producers producers = session.getProducers();
-        TransactionWriter writer =
-                isSpare ? Objects.requireNonNull(producers.getSpareWriter()) : producers.getNextWriter();
+        TransactionWriter writer = isSpare ? producers.getSpareWriter() : producers.getNextWriter();
         long startMs = clock.getMonotonicMs();
         Transaction transaction = Transaction.start(tasks, writer, scheduling);
         if (transaction == null) {

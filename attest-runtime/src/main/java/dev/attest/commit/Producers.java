@@ -39,10 +39,6 @@ final class Producers {
         return writers.stream().map(writer -> writer.join().getProducerId()).toList();
     }
 
-    int getCount() {
-        return writers.size();
-    }
-
     /** Returns whether all are initialized. An initialization after a fence would undo the fence. */
     boolean isReady() {
         return initialization.isDone() && !initialization.isCompletedExceptionally();
@@ -81,9 +77,9 @@ final class Producers {
         turnIndex = (turnIndex + 1) % preparations.length;
     }
 
-    @Nullable
+    /** Requires {@link #FULL_COUNT} producers, which an operator's session lacks. */
     TransactionWriter getSpareWriter() {
-        return writers.size() == FULL_COUNT ? writers.get(FULL_COUNT - 1).join() : null;
+        return writers.get(FULL_COUNT - 1).join();
     }
 
     void close() {

@@ -6,16 +6,14 @@ import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Backoff;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.Scheduling;
-import dev.attest.store.FeatureLevel;
 import java.time.Duration;
 import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts one thread's sessions, and rotates their producers when epochs run low or the feature level rises. */
+/** Starts one thread's sessions, and rotates their producers when their epochs run low or they are a day old. */
 public final class SessionManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
 
@@ -25,21 +23,16 @@ public final class SessionManager {
     private final Log log;
     private final Scheduling scheduling;
     private final RandomGenerator random;
-    private final Supplier<@Nullable FeatureLevel> levelSource;
     private final Backoff backoff = new Backoff(50, 1_000);
     private @Nullable Session session;
-    private @Nullable FeatureLevel level;
     private long nextAttemptMs = Long.MIN_VALUE;
     private long creationMs;
     private boolean isRotationRequested;
 
-    /** {@code levelSource} returns null until the application's level is known. */
-    public SessionManager(
-            Log log, Scheduling scheduling, RandomGenerator random, Supplier<@Nullable FeatureLevel> levelSource) {
+    public SessionManager(Log log, Scheduling scheduling, RandomGenerator random) {
         this.log = log;
         this.scheduling = scheduling;
         this.random = random;
-        this.levelSource = levelSource;
     }
 
     @Nullable
@@ -50,10 +43,7 @@ public final class SessionManager {
     /** Returns the session if a claim may name it, or null. */
     @Nullable
     Session getReadySession() {
-        if (session == null || !session.isReady() || updateLevel() == null) {
-            return null;
-        }
-        return session.getProducers().getCount() <= getProducerCount() ? session : null;
+        return session != null && session.isReady() ? session : null;
     }
 
     /** Only a session that commits can complete a rotation. */
@@ -63,7 +53,6 @@ public final class SessionManager {
 
     /** Starts a session or advances its rotation. {@code isIdle} says that no transaction is in flight. */
     void advance(boolean isIdle) {
-        updateLevel();
         if (session == null) {
             if (scheduling.hasReached(nextAttemptMs)) {
                 session = new Session(createSessionId(), log, scheduling);
@@ -73,8 +62,7 @@ public final class SessionManager {
         Rotation rotation = session.getRotation();
         Producers next = rotation.getNextProducers();
         if (next == null) {
-            boolean isNeeded = isRotationRequested || session.getProducers().getCount() != getProducerCount();
-            if (isNeeded && scheduling.hasReached(nextAttemptMs)) {
+            if (isRotationRequested && scheduling.hasReached(nextAttemptMs)) {
                 rotation.start(new Producers(createSessionId(), log, scheduling));
             }
         } else if (next.getFailure() != null) {
@@ -102,19 +90,8 @@ public final class SessionManager {
         nextAttemptMs = scheduling.getNowMs() + backoff.recordFailure(scheduling.getNowMs());
     }
 
-    private @Nullable FeatureLevel updateLevel() {
-        FeatureLevel current = level == FeatureLevel.LATEST ? level : levelSource.get();
-        level = current == null ? level : current;
-        return level;
-    }
-
-    /** A worker of format version 1 fences only one producer. The initialization does not wait for the level. */
-    private int getProducerCount() {
-        return level == FeatureLevel.LEVEL_1 ? 1 : Producers.FULL_COUNT;
-    }
-
     private UUID createSessionId() {
         creationMs = scheduling.getNowMs();
-        return SessionIds.createSessionId(RandomIds.createId(random), getProducerCount());
+        return SessionIds.createSessionId(RandomIds.createId(random), Producers.FULL_COUNT);
     }
 }

@@ -165,7 +165,7 @@ public final class AttestConfig implements KafkaConfig {
                     MAX_FEATURE_LEVEL,
                     INT,
                     FeatureLevel.LATEST.getNumber(),
-                    between(1, FeatureLevel.LATEST.getNumber()),
+                    between(FeatureLevel.MINIMUM.getNumber(), FeatureLevel.LATEST.getNumber()),
                     LOW,
                     "The highest feature level that this worker agrees to. It does not lower the application's level.")
             .define(

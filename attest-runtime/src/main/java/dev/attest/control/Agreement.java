@@ -33,7 +33,7 @@ public final class Agreement {
      * Derives the agreement.
      *
      * @param history the definition of each epoch, oldest first; not empty
-     * @param identities their windows count too, because a worker of format version 1 applies its own at once
+     * @param identities their windows count too, because a worker of 0.1.0 has applied its own at once
      * @param proposed definitions that not all workers have. A longer window needs no new code, so it applies at once
      */
     Agreement(List<Logged<Definition>> history, List<Identity> identities, List<Definition> proposed, long offset) {

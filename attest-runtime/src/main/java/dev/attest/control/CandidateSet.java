@@ -11,8 +11,7 @@ import java.util.List;
  * every task has seeded the set, no key has state in two tasks. The hashes only shrink. Immutable.
  */
 public final class CandidateSet {
-    static final CandidateSet INITIAL =
-            new CandidateSet(Partitioner.HASHES, Coverage.NONE, Coverage.NONE, new Round(0, -1));
+    static final CandidateSet INITIAL = new CandidateSet(Partitioner.HASHES, Coverage.NONE, new Round(0, -1));
 
     /** For an operator, once {@link #getHashes} is empty. */
     public static final String NO_CANDIDATE_ADVICE = "The state fits none of the partitioners " + Partitioner.HASHES
@@ -39,33 +38,27 @@ public final class CandidateSet {
     private final List<Partitioner> hashes;
     private final Coverage seeds;
 
-    /** After a seed of a lower level, a worker of an older release can have added keys to its task. */
-    private final Coverage level3Seeds;
-
-    private CandidateSet(List<Partitioner> hashes, Coverage seeds, Coverage level3Seeds, Round round) {
+    private CandidateSet(List<Partitioner> hashes, Coverage seeds, Round round) {
         this.round = round;
         this.hashes = hashes;
         this.seeds = seeds;
-        this.level3Seeds = level3Seeds;
     }
 
     CandidateSet withUpdate(CandidateUpdate update, long offset) {
         if (update.kind() == CandidateUpdate.Kind.RESET) {
             return update.partition() == round.resetCount()
-                    ? new CandidateSet(hashes, Coverage.NONE, Coverage.NONE, new Round(round.resetCount() + 1, offset))
+                    ? new CandidateSet(hashes, Coverage.NONE, new Round(round.resetCount() + 1, offset))
                     : this;
         }
         List<Partitioner> remaining =
                 hashes.stream().filter(update.hashes()::contains).toList();
         if (update.kind() == CandidateUpdate.Kind.RESTRICTION) {
-            return remaining.isEmpty() ? this : new CandidateSet(remaining, seeds, level3Seeds, round);
+            return remaining.isEmpty() ? this : new CandidateSet(remaining, seeds, round);
         }
+        // After a seed below level 3, a worker of an older release can have added keys to its task.
         return new CandidateSet(
                 remaining,
-                seeds.withPartition(update.partition()),
-                update.level().isAtLeast(FeatureLevel.LEVEL_3)
-                        ? level3Seeds.withPartition(update.partition())
-                        : level3Seeds,
+                update.level().isAtLeast(FeatureLevel.LEVEL_3) ? seeds.withPartition(update.partition()) : seeds,
                 round.startOffset() < 0 ? new Round(0, offset) : round);
     }
 
@@ -78,11 +71,8 @@ public final class CandidateSet {
         return hashes;
     }
 
-    /** Returns the first partition from {@code fromPartition} on without a seed that counts at {@code level}, or {@link Integer#MAX_VALUE}. */
-    public int findUnseededPartition(int fromPartition, FeatureLevel level) {
-        Coverage coverage = level.isAtLeast(FeatureLevel.LEVEL_3) ? level3Seeds : seeds;
-        return coverage.hasAllTasks()
-                ? Integer.MAX_VALUE
-                : coverage.partitions().nextClearBit(fromPartition);
+    /** Returns the first partition from {@code fromPartition} on without a seed, or {@link Integer#MAX_VALUE}. */
+    public int findUnseededPartition(int fromPartition) {
+        return seeds.hasAllTasks() ? Integer.MAX_VALUE : seeds.partitions().nextClearBit(fromPartition);
     }
 }

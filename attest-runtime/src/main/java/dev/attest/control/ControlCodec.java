@@ -40,15 +40,11 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * The bytes of control records. A key is UTF-8 text. A value is a format version byte, a type byte, and the record's
- * components in declaration order as {@link WireWriter} writes them. A record has the lowest version that can hold it,
- * so one with a tagged field or a type above 5 may be written only at feature level 2.
+ * components in declaration order as {@link WireWriter} writes them.
  *
- * <p>The records that lead to that level are needed earlier. Each is wrapped: its value is, in Base64, the reason of a halt
- * of a task that cannot exist, which a release of format version 1 reads and ignores.
- *
- * <p>A worker of that release that wakes at level 2 can read no heartbeat, and would elect itself and fence every owner. So
- * at level 2, claims, placements and leader heartbeats have version 2, which hides them from it. The last two also have other keys,
- * and {@link ControlState} then ignores the old ones.
+ * <p>Older releases have stored wrapped records, whose value is, in Base64, the reason of a halt of a task that cannot
+ * exist. Their placements and leader heartbeats of version 1 have other keys, which {@link ControlState} ignores once the
+ * key of version 2 exists.
  */
 public final class ControlCodec {
     private static final int MAX_FORMAT_VERSION = 2;
@@ -103,15 +99,11 @@ public final class ControlCodec {
     }
 
     public static byte[] encodeKey(ControlRecord record) {
-        return encodeKey(record, FeatureLevel.LEVEL_1);
-    }
-
-    public static byte[] encodeKey(ControlRecord record, FeatureLevel featureLevel) {
         String key;
         if (record instanceof Claim claim) {
             key = "claim/" + claim.partition() + "/" + claim.nonce();
         } else if (record instanceof Placement placement) {
-            key = "placement/" + placement.partition();
+            key = getSupersedingKey("placement/" + placement.partition());
         } else if (record instanceof Halt halt) {
             key = "halt/" + halt.partition();
         } else if (record instanceof RecordDecision decision) {
@@ -119,7 +111,7 @@ public final class ControlCodec {
         } else if (record instanceof PendingDeadLetter request) {
             key = "dead-letter/" + request.decision().record().partition();
         } else if (record instanceof LeaderHeartbeatRecord) {
-            key = "beacon";
+            key = getSupersedingKey("beacon");
         } else if (record instanceof Level level) {
             key = "level/" + level.level().getNumber();
         } else if (record instanceof LevelHold) {
@@ -148,34 +140,12 @@ public final class ControlCodec {
             // Keyed by content: compaction merges equal identities and keeps conflicting ones.
             key = "identity/" + UUID.nameUUIDFromBytes(encodeValue(record));
         }
-        if ((record instanceof Placement || record instanceof LeaderHeartbeatRecord)
-                && selectFormatVersion(record, featureLevel) > 1) {
-            key = getSupersedingKey(key);
-        }
         return key.getBytes(StandardCharsets.UTF_8);
     }
 
     public static byte[] encodeValue(ControlRecord record) {
-        return encodeValue(record, FeatureLevel.LEVEL_1);
-    }
-
-    public static byte[] encodeValue(ControlRecord record, FeatureLevel featureLevel) {
-        byte[] value = encodeUnwrapped(record, selectFormatVersion(record, featureLevel));
-        return record instanceof ControlRecord.Baseline
-                        || record instanceof ControlRecord.SharedOutput
-                        || record instanceof CandidateUpdate
-                        || record instanceof CommitSupplement
-                        || record instanceof TaskProducers
-                        || record instanceof LevelHold
-                        || record instanceof Member
-                        || record instanceof Proposal
-                ? encodeUnwrapped(
-                        new Halt(WRAPPER_PARTITION, Base64.getEncoder().encodeToString(value)), 1)
-                : value;
-    }
-
-    private static byte[] encodeUnwrapped(ControlRecord record, int formatVersion) {
-        WireWriter writer = new WireWriter(formatVersion);
+        // An identity's key is the hash of its value, so another version would prevent the tombstone of a stored one.
+        WireWriter writer = new WireWriter(record instanceof Identity ? 1 : MAX_FORMAT_VERSION);
         if (record instanceof Claim claim) {
             writer.writeLong(CLAIM)
                     .writeLong(claim.partition())
@@ -245,8 +215,7 @@ public final class ControlCodec {
                     .writeWorker(member.worker())
                     .writeString(member.name())
                     .writeLong(member.maxLevel())
-                    .writeList(
-                            Stream.ofNullable(member.definition()).toList(), value -> writeDefinition(writer, value));
+                    .writeList(List.of(member.definition()), value -> writeDefinition(writer, value));
         } else if (record instanceof Proposal proposal) {
             writer.writeLong(PROPOSAL).writeLong(proposal.epoch()).writeUuid(proposal.nonce());
             writeDefinition(writer, proposal.definition());
@@ -300,24 +269,6 @@ public final class ControlCodec {
                 stores.values(),
                 store ->
                         writer.writeString(store.name()).writeEnum(store.kind()).writeLong(store.windowSeconds()));
-    }
-
-    private static int selectFormatVersion(ControlRecord record, FeatureLevel featureLevel) {
-        if (featureLevel != FeatureLevel.LEVEL_1
-                && (record instanceof Claim
-                        || record instanceof Placement
-                        || record instanceof LeaderHeartbeatRecord)) {
-            return 2;
-        }
-        return record instanceof RecordDecision
-                        || record instanceof PendingDeadLetter
-                        || record instanceof Level
-                        || record instanceof Endpoint
-                        || record instanceof PartitionerRevocation
-                        || (record instanceof Placement placement
-                                && !placement.target().isEmpty())
-                ? 2
-                : 1;
     }
 
     /**
@@ -394,14 +345,7 @@ public final class ControlCodec {
                         reader.readLong(),
                         new CommitHash(reader.readLong(), reader.readLong()),
                         OutputOffsets.readFrom(reader));
-            case MEMBER ->
-                new Member(
-                        reader.readWorker(),
-                        reader.readString(),
-                        reader.readCount(),
-                        reader.readList(() -> readDefinition(reader)).stream()
-                                .findFirst()
-                                .orElse(null));
+            case MEMBER -> readMember(reader);
             case ENDPOINT ->
                 new Endpoint(
                         reader.readWorker(),
@@ -446,6 +390,17 @@ public final class ControlCodec {
                             .orElse(Partitioner.ANY));
         }
         return record;
+    }
+
+    /** A stored record without a definition stands for a worker of 0.1.0, which no longer counts. */
+    private static ControlRecord readMember(WireReader reader) {
+        WorkerId worker = reader.readWorker();
+        String name = reader.readString();
+        int maxLevel = reader.readCount();
+        List<Definition> definitions = reader.readList(() -> readDefinition(reader));
+        return definitions.isEmpty()
+                ? new ControlRecord.Unknown(MEMBER)
+                : new Member(worker, name, maxLevel, definitions.get(0));
     }
 
     private static PendingDeadLetter readPendingDeadLetter(WireReader reader) {

@@ -7,7 +7,6 @@ import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
-import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +48,7 @@ public final class ControlNotifier implements AutoCloseable {
         this.control = control;
         this.scheduling = scheduling;
         topic = topics.getHeartbeat().topic();
-        writer = new ControlWriter(log, topics.getControl(), control::getFeatureLevel, this::notifyReaders);
+        writer = new ControlWriter(log, topics.getControl(), this::notifyReaders);
     }
 
     /** Returns a writer that sends the notifications. */
@@ -59,7 +58,7 @@ public final class ControlNotifier implements AutoCloseable {
 
     /** Reads this worker's notifications. The control thread calls it. */
     public void poll(int workerCount, LogDescription description) {
-        int nextCount = workerCount < MIN_WORKER_COUNT || control.getFeatureLevel() == FeatureLevel.LEVEL_1
+        int nextCount = workerCount < MIN_WORKER_COUNT
                 ? 0
                 : Objects.requireNonNull(description.topics().get(topic)).getPartitionCount() - 1;
         if (nextCount != partitionCount) {

@@ -28,8 +28,7 @@ public sealed interface ControlRecord {
      * @param standbys the workers that keep a copy up to date, targets of planned moves included, in the order of
      *     their {@link Succession}
      * @param revokedClaims the offsets of the claims whose sessions the owner may fence
-     * @param target the planned owner and then the planned standbys, or empty if they are the actual ones. It must be
-     *     empty at feature level 1
+     * @param target the planned owner and then the planned standbys, or empty if they are the actual ones.
      */
     record Placement(
             int partition,
@@ -47,7 +46,7 @@ public sealed interface ControlRecord {
     record Halt(int partition, String reason) implements ControlRecord {}
 
     /**
-     * A decision on one record; a task's latest one counts. It needs feature level 2.
+     * A decision on one record; a task's latest one counts.
      *
      * @param topicId the ID of the record's topic, so that the decision does not apply to a recreated one
      * @param fingerprint see {@link RecordFingerprints}
@@ -93,21 +92,8 @@ public sealed interface ControlRecord {
      * What one worker process supports. A tombstone removes the worker from the application.
      *
      * @param maxLevel the number of the highest feature level that the worker agrees to
-     * @param definition null for a worker of format version 1, whose record another worker writes
      */
-    record Member(
-            WorkerId worker,
-            String name,
-            int maxLevel,
-            @Nullable Definition definition) implements ControlRecord {
-        public static Member createVersion1(WorkerId worker) {
-            return new Member(worker, "", 1, null);
-        }
-
-        public boolean isVersion1() {
-            return definition == null;
-        }
-
+    record Member(WorkerId worker, String name, int maxLevel, Definition definition) implements ControlRecord {
         /** Returns the start of the directory ID. */
         public String getShortId() {
             return worker.directoryId().toString().substring(0, 8);
@@ -122,7 +108,7 @@ public sealed interface ControlRecord {
     record Proposal(int epoch, UUID nonce, Definition definition) implements ControlRecord {}
 
     /**
-     * The peer port of one worker process. It needs feature level 2.
+     * The peer port of one worker process.
      *
      * @param unreachable the workers that the process watches and cannot connect to
      * @param timeoutMs the time without a ping after which a watcher reports the process dead, or 0 for never
@@ -157,7 +143,7 @@ public sealed interface ControlRecord {
 
     /**
      * Ends every report that all keys of a task agree with {@code hash}, or with any hash if that is {@link Partitioner#ANY}.
-     * It needs feature level 2, and has no tombstone.
+     * It has no tombstone.
      */
     record PartitionerRevocation(int partition, Partitioner hash) implements ControlRecord {}
 
@@ -207,7 +193,7 @@ public sealed interface ControlRecord {
         }
     }
 
-    /** A record of a later release that this release may skip. It is never written. */
+    /** A record of another release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}
 
     /** A topic as an {@link Identity} pins it. */

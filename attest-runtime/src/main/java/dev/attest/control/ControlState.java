@@ -84,9 +84,6 @@ public final class ControlState implements ControlView {
                     updateAgreement(record.offset());
                 }
             }
-            if (added != null && featureLevel == FeatureLevel.LEVEL_1) {
-                observeWorkers(added.value());
-            }
         }
         readError = errorsByKey.isEmpty() ? null : errorsByKey.get(errorsByKey.firstKey());
         leaderEpoch = Math.max(getLeaderEpoch(), batch.next().leaderEpoch());
@@ -223,16 +220,6 @@ public final class ControlState implements ControlView {
         }
     }
 
-    private void observeWorkers(ControlRecord record) {
-        if (record instanceof Claim claim && claim.placementOffset() >= 0) {
-            // An operator's claim cites no placement.
-            roster.observeOwner(claim.worker());
-        } else if (record instanceof Placement placement) {
-            Stream.ofNullable(placement.owner()).forEach(roster::observeOwner);
-            placement.standbys().forEach(roster::observeStandby);
-        }
-    }
-
     private static boolean mayChangeAgreement(ControlRecord record) {
         return record instanceof Identity
                 || record instanceof ControlRecord.Proposal
@@ -244,9 +231,7 @@ public final class ControlState implements ControlView {
             return;
         }
         Agreement previous = agreement;
-        // A worker of format version 1 would not apply another worker's window.
-        List<Definition> proposed = roster.mayVersion1WorkerRun(featureLevel) ? List.of() : roster.listDefinitions();
-        Agreement next = new Agreement(definitions, identities, proposed, offset);
+        Agreement next = new Agreement(definitions, identities, roster.listDefinitions(), offset);
         if (previous == null
                 || previous.getEpoch() != next.getEpoch()
                 || !previous.getDefinition().equals(next.getDefinition())) {

@@ -37,6 +37,7 @@ final class IdentityRegistration implements AutoCloseable {
     private final MemberRegistration membership;
     private @Nullable FirstStartCheck firstStartCheck;
     private @Nullable DefinitionMigration migration;
+    private @Nullable Definition migratedDefinition;
     private @Nullable Identity registered;
     private @Nullable String fault;
     private @Nullable Agreement handledAgreement;
@@ -54,7 +55,7 @@ final class IdentityRegistration implements AutoCloseable {
         this.control = control;
         this.scheduling = scheduling;
         this.context = context;
-        own = Objects.requireNonNull(member.definition());
+        own = member.definition();
         ControlWriter writer = new ControlWriter(log, topics.getControl());
         reconciler = new Reconciler(writer, control, scheduling);
         membership = new MemberRegistration(member, writer, control, scheduling);
@@ -103,7 +104,11 @@ final class IdentityRegistration implements AutoCloseable {
             runnableAgreement = null;
             hasPrecededAgreement = true;
             proposeFirstDefinition(actual);
-            isAdmitted |= migration != null && migration.isInconclusive() && membership.poll();
+            isAdmitted |= migration != null
+                    && migratedDefinition == null
+                    && migration.isInconclusive()
+                    && pollMinimumLevel()
+                    && membership.poll();
             return;
         }
         close();
@@ -114,6 +119,9 @@ final class IdentityRegistration implements AutoCloseable {
         if (registered == null) {
             PartitionerAdmission.checkNamedPartitioner(
                     own.partitioner(), agreement, control, getTaskCount(actual), topics);
+        }
+        if (!pollMinimumLevel()) {
+            return;
         }
         if (agreement != handledAgreement && adoptAgreement(agreement, actual)) {
             handledAgreement = agreement;
@@ -142,16 +150,33 @@ final class IdentityRegistration implements AutoCloseable {
         return result == FirstStartCheck.Result.FIRST_START;
     }
 
+    /**
+     * Returns whether the feature level permits this worker to run tasks, and otherwise raises it. That ends the rollback
+     * to an older release, so the checks of this worker's definition precede it.
+     */
+    private boolean pollMinimumLevel() {
+        if (control.getFeatureLevel().isAtLeast(context.minLevel())) {
+            return true;
+        }
+        if (context.olderWorkerCheck().getAsBoolean() && reconciler.pollReady()) {
+            LOGGER.info(
+                    "Raising the feature level to {}, because no worker of an older release runs",
+                    context.minLevel().getNumber());
+            reconciler.append(new ControlRecord.Level(context.minLevel()));
+        }
+        return false;
+    }
+
     private void proposeFirstDefinition(Identity actual) {
         if (!reconciler.pollReady()) {
             return;
         }
         FeatureLevel level = control.getFeatureLevel();
         List<Identity> identities = control.getIdentities();
-        if (identities.isEmpty()
-                && !control.isLevelHeld()
-                && control.getFeatureLevel().getNumber() < member.maxLevel()) {
-            reconciler.append(new ControlRecord.Level(FeatureLevel.fromNumber(member.maxLevel())));
+        FeatureLevel firstLevel =
+                control.isLevelHeld() ? context.minLevel() : FeatureLevel.fromNumber(member.maxLevel());
+        if (identities.isEmpty() && !level.isAtLeast(firstLevel)) {
+            reconciler.append(new ControlRecord.Level(firstLevel));
             return;
         }
         if (firstStartCheck != null
@@ -162,8 +187,11 @@ final class IdentityRegistration implements AutoCloseable {
                     PartitionerAdmission.createFirstSeed(context.nonces().get(), level));
             return;
         }
-        Definition first = identities.isEmpty() ? own : pollMigration(identities, actual);
-        if (first != null) {
+        if (!identities.isEmpty() && migratedDefinition == null) {
+            migratedDefinition = pollMigration(identities, actual);
+        }
+        Definition first = identities.isEmpty() ? own : migratedDefinition;
+        if (first != null && pollMinimumLevel()) {
             reconciler.append(new ControlRecord.Proposal(1, context.nonces().get(), first));
         }
     }
@@ -211,11 +239,7 @@ final class IdentityRegistration implements AutoCloseable {
     /** Returns whether nothing remains to be written for {@code agreement}. */
     private boolean adoptAgreement(Agreement agreement, Identity actual) {
         Definition agreed = agreement.getDefinition();
-        // No definition changes while a worker of format version 1 counts, and learning changes no result.
-        boolean mayLearn = own.partitioner() == Partitioner.LEARNED
-                && agreed.partitioner() == Partitioner.ANY
-                && control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel());
-        if (!own.canRunUnder(mayLearn ? agreed.withPartitioner(Partitioner.LEARNED) : agreed)) {
+        if (!own.canRunUnder(agreed)) {
             runnableAgreement = null;
             return true;
         }

@@ -32,6 +32,7 @@ public final class LogMonitor implements AutoCloseable {
     private final ControlReader control;
     private final Scheduling scheduling;
     private final long intervalMs;
+    private final FeatureLevel minLevel;
     private final IdentityRegistration registration;
     private final StateFlagWriter stateFlagWriter;
     private final AtomicLong requestedTicket = new AtomicLong(1);
@@ -64,6 +65,7 @@ public final class LogMonitor implements AutoCloseable {
         this.control = control;
         this.scheduling = scheduling;
         this.intervalMs = intervalMs;
+        minLevel = context.minLevel();
         registration = new IdentityRegistration(log, program.getTopics(), control, scheduling, context);
         stateFlagWriter = new StateFlagWriter(log, scheduling);
         lastCheckMs = scheduling.getNowMs();
@@ -101,7 +103,7 @@ public final class LogMonitor implements AutoCloseable {
 
     /** Returns whether this worker has yet to set the {@linkplain Log#fetchStateFlag state flag}. */
     public boolean isStateFlagPending() {
-        return stateFlagWriter.isPending(getFeatureLevel());
+        return stateFlagWriter.isPending();
     }
 
     public LogDescription.Topic getChangelog() {
@@ -169,7 +171,7 @@ public final class LogMonitor implements AutoCloseable {
             isRegistered = registration.isAdmitted();
             newFault = registration.getFault();
             if (registration.getRegistered() != null && newFault == null) {
-                hasSetStateFlag = stateFlagWriter.poll(control.getFeatureLevel());
+                hasSetStateFlag = stateFlagWriter.poll();
             }
         }
         if (newFault == null && isStarted && !registration.isAdmitted()) {
@@ -184,9 +186,15 @@ public final class LogMonitor implements AutoCloseable {
             checkedTicket = startedTicket;
             hasChanged = true;
         }
-        isStarted |= description != null && (isRegistered || getFault() != null);
+        isStarted |= description != null && (isRegistered || (getFault() != null && !mayHaveOlderWorkers()));
         startRequestedCheck();
         return hasChanged || hasSetStateFlag;
+    }
+
+    /** A worker joins despite a fault, in order to report it, unless its records could disturb workers of an older release. */
+    private boolean mayHaveOlderWorkers() {
+        return !getFeatureLevel().isAtLeast(minLevel)
+                && (!control.getIdentities().isEmpty() || (!control.isCaughtUp() && !hasControlFault()));
     }
 
     private void startDueChecks() {

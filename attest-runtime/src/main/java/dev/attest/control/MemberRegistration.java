@@ -2,10 +2,8 @@ package dev.attest.control;
 
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.runtime.Scheduling;
-import dev.attest.store.FeatureLevel;
-import java.util.List;
 
-/** Keeps this worker's member record on the control topic, and adds one for each worker of format version 1. */
+/** Keeps this worker's member record on the control topic. */
 final class MemberRegistration {
     private final Member member;
     private final ControlView control;
@@ -22,15 +20,11 @@ final class MemberRegistration {
     boolean poll() {
         Roster roster = control.getRoster();
         Member current = roster.findMember(member.worker());
-        boolean isRegistered = current != null && !current.isVersion1();
+        boolean isRegistered = current != null;
         if (!reconciler.pollReady()) {
             return isRegistered;
         }
-        List<WorkerId> unregistered =
-                control.getFeatureLevel() == FeatureLevel.LEVEL_1 ? roster.listUnregistered() : List.of();
-        if (!unregistered.isEmpty()) {
-            unregistered.forEach(worker -> reconciler.append(Member.createVersion1(worker)));
-        } else if (!isRegistered) {
+        if (!isRegistered) {
             reconciler.append(member);
         } else if (!hasRemovedPredecessors) {
             // Once only: a process on a copy of this state directory writes its record again.

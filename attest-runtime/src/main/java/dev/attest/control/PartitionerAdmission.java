@@ -27,7 +27,7 @@ final class PartitionerAdmission {
     }
 
     static boolean hasFirstSeed(ControlView control) {
-        return control.getCandidateSet(FIRST_EPOCH).findUnseededPartition(0, control.getFeatureLevel()) > 0;
+        return control.getCandidateSet(FIRST_EPOCH).findUnseededPartition(0) > 0;
     }
 
     /**

@@ -1,7 +1,9 @@
 package dev.attest.control;
 
+import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -12,9 +14,14 @@ import java.util.function.Supplier;
  * @param nonces returns random IDs
  * @param inputSearches starts a search over the given number of tasks
  * @param localPartitions lists the tasks of which the worker's disk has a copy
+ * @param minLevel the lowest feature level at which the worker can run tasks
+ * @param olderWorkerCheck returns true once no worker of an older release runs, and throws a {@link
+ *     dev.attest.config.ConfigurationException} if one does. It is polled only below {@code minLevel}
  */
 public record RegistrationContext(
         ControlRecord.Member member,
         Supplier<UUID> nonces,
         IntFunction<InputSearch> inputSearches,
-        Supplier<List<Integer>> localPartitions) {}
+        Supplier<List<Integer>> localPartitions,
+        FeatureLevel minLevel,
+        BooleanSupplier olderWorkerCheck) {}

@@ -2,7 +2,6 @@ package dev.attest.control;
 
 import dev.attest.log.Log;
 import dev.attest.runtime.Scheduling;
-import dev.attest.store.FeatureLevel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,19 +30,18 @@ final class StateFlagWriter {
         this.scheduling = scheduling;
     }
 
-    /** Returns whether {@code level} has the flag, and no write of this worker has succeeded yet. Thread-safe. */
-    boolean isPending(FeatureLevel level) {
-        return !hasSetFlag && level.isAtLeast(FeatureLevel.LEVEL_3);
+    /** Returns whether no write of this worker has succeeded yet. Thread-safe. */
+    boolean isPending() {
+        return !hasSetFlag;
     }
 
     /**
      * Returns whether the first write has just succeeded. Requires an identity record in the control topic, so that a
      * concurrent first start finds it after the flag.
      */
-    boolean poll(FeatureLevel level) {
-        boolean wasPending = isPending(level);
-        // The reset command of an earlier release does not clear the flag. It refuses an application at level 3.
-        if (write == null && level.isAtLeast(FeatureLevel.LEVEL_3) && scheduling.getNowMs() >= nextWriteMs) {
+    boolean poll() {
+        boolean wasPending = isPending();
+        if (write == null && scheduling.getNowMs() >= nextWriteMs) {
             write = scheduling.watch(log.setStateFlag());
         }
         if (write != null && write.isDone()) {
@@ -57,7 +55,7 @@ final class StateFlagWriter {
             nextWriteMs = scheduling.getNowMs() + (failure == null ? RENEWAL_INTERVAL_MS : retryIntervalMs);
             retryIntervalMs = Math.min(MAX_RETRY_INTERVAL_MS, 2 * retryIntervalMs);
         }
-        if (write == null && isPending(level)) {
+        if (write == null && isPending()) {
             scheduling.scheduleStep(Math.max(0, nextWriteMs - scheduling.getNowMs()));
         }
         return wasPending && hasSetFlag;

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * On the coordinator, raises the feature level and changes the agreed definition when the workers are ready. A wrong
  * or late decision costs time only: a worker that does not support the outcome runs no task.
  *
- * <p>For the feature level, an absent worker counts until an operator removes it. For the definition it counts until it
+ * <p>For the feature level, an absent worker that supports {@link FeatureLevel#MINIMUM} counts until an operator removes it.
+ * For the definition, an absent worker counts until it
  * is <i>replaced</i>: it has been absent for a while, and the present workers are at least as many as the absent ones
  * that differ. Otherwise a deployment onto new disks would never start to process. An outage looks the same, so a
  * replacement decides nothing irreversible: it neither removes a store nor pins a window. If the absent workers are more, they are replaced only after a longer timeout, and only if no present worker can run tasks.
@@ -84,7 +85,7 @@ public final class UpgradeCoordinator {
         List<Member> members = roster.listMembers();
         members.forEach(member -> absentSinceMs.putIfAbsent(member.worker(), nowMs));
         absentSinceMs.keySet().removeIf(worker -> liveWorkers.contains(worker) || !roster.isRegistered(worker));
-        if (!registerVersion1Workers(liveWorkers) && nowMs - observingSinceMs >= OBSERVATION_DURATION_MS) {
+        if (nowMs - observingSinceMs >= OBSERVATION_DURATION_MS) {
             members.stream()
                     .filter(member -> isAbsentFor(member, OBSERVATION_DURATION_MS)
                             && liveWorkers.stream().anyMatch(member.worker()::hasSameDirectory))
@@ -96,21 +97,9 @@ public final class UpgradeCoordinator {
         }
     }
 
-    /** Returns whether the roster is incomplete. From level 2 on, a worker of format version 1 can do nothing. */
-    private boolean registerVersion1Workers(Set<WorkerId> liveWorkers) {
-        if (control.getFeatureLevel() != FeatureLevel.LEVEL_1) {
-            return false;
-        }
-        List<WorkerId> unregistered = liveWorkers.stream()
-                .filter(worker -> !control.getRoster().isRegistered(worker))
-                .toList();
-        unregistered.forEach(worker -> reconciler.append(Member.createVersion1(worker)));
-        return !unregistered.isEmpty()
-                || !control.getRoster().listUnregistered().isEmpty();
-    }
-
     private void raiseLevel() {
         int supported = control.getRoster().listMembers().stream()
+                .filter(member -> member.maxLevel() >= FeatureLevel.MINIMUM.getNumber() || !isAbsentFor(member, 0))
                 .mapToInt(Member::maxLevel)
                 .reduce(FeatureLevel.LATEST.getNumber(), Math::min);
         if (supported > control.getFeatureLevel().getNumber() && !control.isLevelHeld()) {
@@ -125,7 +114,7 @@ public final class UpgradeCoordinator {
      */
     private boolean adoptMajorityDefinition(List<Member> members) {
         Agreement agreement = control.getAgreement();
-        if (agreement == null || control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())) {
+        if (agreement == null) {
             return false;
         }
         Definition agreed = agreement.getRecordedDefinition();
@@ -158,12 +147,10 @@ public final class UpgradeCoordinator {
         Agreement agreement = control.getAgreement();
         boolean isAgreed =
                 agreement != null && agreement.getRecordedDefinition().equals(own);
-        if (control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
-            members.stream()
-                    .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS)
-                            && (isAgreed ? !hasLongerWindow(member) : own.equals(member.definition())))
-                    .forEach(reconciler::appendTombstone);
-        }
+        members.stream()
+                .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS)
+                        && (isAgreed ? !hasLongerWindow(member) : own.equals(member.definition())))
+                .forEach(reconciler::appendTombstone);
         if (isAgreed) {
             return;
         }
@@ -183,7 +170,6 @@ public final class UpgradeCoordinator {
                 : store.windowSeconds());
         if (!next.equals(agreed)
                 && agreement.findConflict(own) == null
-                && !control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())
                 && permitsStoreRemoval(agreed, differing)
                 && stages.permitsChange(agreed, next)) {
             LOGGER.warn("All workers have a new definition, which {}", next.describeChange(agreed));
@@ -199,9 +185,7 @@ public final class UpgradeCoordinator {
         if (differing.size() <= presentCount) {
             return true;
         }
-        if (agreement == null
-                || own.canRunUnder(agreement.getDefinition())
-                || control.getRoster().mayVersion1WorkerRun(control.getFeatureLevel())) {
+        if (agreement == null || own.canRunUnder(agreement.getDefinition())) {
             return false;
         }
         // A single worker can be a canary.
@@ -221,7 +205,7 @@ public final class UpgradeCoordinator {
 
     private boolean permitsStoreRemoval(Definition agreed, List<Member> absentMembers) {
         List<String> names = absentMembers.stream()
-                .filter(member -> member.definition() != null && own.lacksCommonStore(agreed, member.definition()))
+                .filter(member -> own.lacksCommonStore(agreed, member.definition()))
                 .map(Member::getDisplayName)
                 .toList();
         if (!names.isEmpty() && scheduling.getNowMs() >= nextErrorLogMs) {
@@ -237,16 +221,14 @@ public final class UpgradeCoordinator {
     private static boolean hasOtherWindow(List<Member> members, StoreDefinition store) {
         return members.stream()
                 .map(Member::definition)
-                .anyMatch(definition -> definition != null
-                        && definition.hasStore(store)
-                        && definition.getWindowSeconds(store) != store.windowSeconds());
+                .anyMatch(definition ->
+                        definition.hasStore(store) && definition.getWindowSeconds(store) != store.windowSeconds());
     }
 
     private boolean hasLongerWindow(Member member) {
         Definition definition = member.definition();
-        return definition != null
-                && own.stores().values().stream()
-                        .anyMatch(store -> definition.getWindowSeconds(store) > store.windowSeconds());
+        return own.stores().values().stream()
+                .anyMatch(store -> definition.getWindowSeconds(store) > store.windowSeconds());
     }
 
     private boolean isAbsentFor(Member member, long durationMs) {

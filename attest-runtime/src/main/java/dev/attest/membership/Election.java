@@ -186,9 +186,7 @@ public final class Election {
                 || nowMs - sentMs >= intervalMs
                 || !next.succession().equals(latest.succession())
                 || !latest.probedTasks().containsAll(next.probedTasks())) {
-            pendingAppend = context.ownership()
-                    .writer()
-                    .append(next.encode(context.control().getFeatureLevel()));
+            pendingAppend = context.ownership().writer().append(next.encode());
             sentMs = nowMs;
             requestSentMs = needsReports ? nowMs : requestSentMs;
         }

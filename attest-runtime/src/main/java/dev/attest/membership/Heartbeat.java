@@ -116,9 +116,8 @@ public record Heartbeat(
         return copy.stall() == null ? null : copy.stall().cause();
     }
 
-    /** Encodes it in the highest version that {@code level} permits. Version 1 omits the tagged fields. */
-    byte[] encode(FeatureLevel level) {
-        WireWriter writer = new WireWriter(level.getFormatVersion());
+    byte[] encode() {
+        WireWriter writer = new WireWriter(FeatureLevel.LATEST.getFormatVersion());
         if (epochMs != 0) {
             writer.writeTagged(WALL_CLOCK, field -> field.writeLong(epochMs));
         }
@@ -126,18 +125,18 @@ public record Heartbeat(
                 .writeLong(uptimeMs)
                 .writeEnum(state)
                 .writeLong(stalledMs)
-                .writeList(Stream.ofNullable(details).toList(), value -> writeDetails(writer, value, level))
+                .writeList(Stream.ofNullable(details).toList(), value -> writeDetails(writer, value))
                 .toByteArray();
     }
 
-    private static void writeDetails(WireWriter writer, Details details, FeatureLevel level) {
+    private static void writeDetails(WireWriter writer, Details details) {
         List<CopyReport> stalled =
                 details.copies().stream().filter(copy -> copy.stall() != null).toList();
         int maxLength = MAX_REASONS_LENGTH / Math.max(1, details.copies().size() + stalled.size());
         writer.writeString(details.workerName())
                 .writeString(details.zone())
                 .writeLong(details.threadCount())
-                .writeList(details.copies(), copy -> writeCopy(writer, copy, maxLength, level));
+                .writeList(details.copies(), copy -> writeCopy(writer, copy, maxLength));
         if (!stalled.isEmpty()) {
             writer.writeTagged(STALLS, field -> field.writeList(stalled, copy -> writeStall(field, copy, maxLength)));
         }
@@ -189,11 +188,9 @@ public record Heartbeat(
         return text.substring(0, Math.min(text.length(), maxLength));
     }
 
-    private static void writeCopy(WireWriter writer, CopyReport copy, int maxReasonLength, FeatureLevel level) {
-        // Version 1 lacks PENDING_WARM_UPS, so only the phase can defer a handover.
-        boolean isShownAsRestoring = copy.isWarmUpPending() && level == FeatureLevel.LEVEL_1;
+    private static void writeCopy(WireWriter writer, CopyReport copy, int maxReasonLength) {
         writer.writeLong(copy.partition())
-                .writeEnum(isShownAsRestoring ? PhaseName.RESTORING : copy.phase())
+                .writeEnum(copy.phase())
                 .writeLong(copy.changelogOffset())
                 .writeLong(copy.changelogLag())
                 .writeLong(copy.inputLag())

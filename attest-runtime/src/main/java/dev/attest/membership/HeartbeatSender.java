@@ -146,11 +146,7 @@ public final class HeartbeatSender {
     }
 
     private CompletableFuture<Long> append(Heartbeat heartbeat) {
-        return context.log()
-                .append(
-                        context.topics().getHeartbeat(),
-                        null,
-                        heartbeat.encode(context.control().getFeatureLevel()));
+        return context.log().append(context.topics().getHeartbeat(), null, heartbeat.encode());
     }
 
     private static boolean isRestoring(CopyReport copy) {

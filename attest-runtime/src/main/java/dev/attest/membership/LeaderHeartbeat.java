@@ -38,8 +38,8 @@ public record LeaderHeartbeat(
         return term >= earlier.term;
     }
 
-    ControlRecord.LeaderHeartbeatRecord encode(FeatureLevel level) {
-        WireWriter writer = new WireWriter(level.getFormatVersion());
+    ControlRecord.LeaderHeartbeatRecord encode() {
+        WireWriter writer = new WireWriter(FeatureLevel.LATEST.getFormatVersion());
         if (!probedTasks.isEmpty()) {
             writer.writeTagged(
                     PROBED_TASKS, field -> field.writeList(probedTasks, partition -> field.writeLong(partition)));

@@ -8,7 +8,6 @@ import dev.attest.control.WorkerId;
 import dev.attest.peer.PeerDirectory;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.runtime.Scheduling;
-import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +56,7 @@ public final class PeerAgent {
 
     /** {@code listLiveWorkers} returns null unless this worker is the coordinator. */
     public void poll(Supplier<@Nullable Set<WorkerId>> listLiveWorkers) {
-        if (control.getFeatureLevel() == FeatureLevel.LEVEL_1 || !scheduling.hasReached(startMs)) {
+        if (!scheduling.hasReached(startMs)) {
             return;
         }
         if (address == null) {

@@ -4,22 +4,17 @@ import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.membership.MembershipContext;
-import dev.attest.store.FeatureLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Appends placements, at most one per task at a time, and shows them as current until they have been read back. At feature
- * level 1 a record cannot hold a target, so it is remembered here for as long as that record is the latest.
- */
+/** Appends placements, at most one per task at a time, and shows them as current until they have been read back. */
 final class PlacementWriter {
     private record Write(Placement placement, CompletableFuture<Long> offset) {}
 
     private final MembershipContext context;
     private final Map<Integer, Write> writes = new HashMap<>();
-    private final Map<Integer, Logged<Placement>> written = new HashMap<>();
 
     PlacementWriter(MembershipContext context) {
         this.context = context;
@@ -32,7 +27,6 @@ final class PlacementWriter {
             long offset = write.offset().exceptionally(error -> Long.MAX_VALUE).getNow(Long.MAX_VALUE);
             if (offset < context.control().getPosition()) {
                 writes.remove(write.placement().partition());
-                written.put(write.placement().partition(), new Logged<>(write.placement(), offset));
             }
         }
     }
@@ -40,10 +34,7 @@ final class PlacementWriter {
     TaskControl getTask(int partition) {
         TaskControl task = context.control().getTask(partition);
         Write write = writes.get(partition);
-        Logged<Placement> own = write == null ? written.get(partition) : new Logged<>(write.placement(), -1);
-        boolean isLatest = write != null
-                || (own != null && task.placement() != null && task.placement().offset() == own.offset());
-        return isLatest ? new TaskControl(own, task.claims(), task.halt()) : task;
+        return write == null ? task : new TaskControl(new Logged<>(write.placement(), -1), task.claims(), task.halt());
     }
 
     /** Returns false, and writes nothing, while the task's previous write is unfinished. */
@@ -51,13 +42,9 @@ final class PlacementWriter {
         if (writes.containsKey(placement.partition())) {
             return false;
         }
-        Placement stored = context.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2)
-                ? placement
-                : new Placement(
-                        placement.partition(), placement.owner(), placement.standbys(), placement.revokedClaims());
         writes.put(
                 placement.partition(),
-                new Write(placement, context.ownership().writer().append(stored)));
+                new Write(placement, context.ownership().writer().append(placement)));
         return true;
     }
 }

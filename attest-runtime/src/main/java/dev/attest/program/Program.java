@@ -21,6 +21,11 @@ public interface Program {
     /** Returns the outputs in which a task writes only to its own partition, if they have one partition per task. */
     List<String> listPartitionPreservingOutputs();
 
+    /** Returns the lowest feature level at which tasks can run. A starting worker raises the level to it, or is refused. */
+    default FeatureLevel getMinFeatureLevel() {
+        return FeatureLevel.MINIMUM;
+    }
+
     /** Returns the {@linkplain StoreDefinition#isInternal internal} stores that a task needs after {@code progress}. */
     List<StoreDefinition> listInternalStores(FeatureLevel level, InputProgress progress);
 

@@ -6,20 +6,18 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
-import dev.attest.store.FeatureLevel;
 
 /** What claims need from their worker. Thread-safe. */
 public record OwnershipContext(WorkerId worker, ControlView control, ControlWriter writer, Fencer fencer) {
     /**
      * Returns whether {@code task} is being transferred to a worker that has not claimed it yet. Until then its previous
-     * owner runs it. At feature level 1 the receiver can wait for the release instead.
+     * owner runs it.
      */
     public boolean isAwaitingReceiver(TaskControl task) {
         WorkerId owner =
                 task.placement() == null ? null : task.placement().value().owner();
         return owner != null
                 && !owner.equals(worker)
-                && control.getFeatureLevel() != FeatureLevel.LEVEL_1
                 && task.claims().stream()
                         .noneMatch(claim -> claim.value().worker().equals(owner));
     }

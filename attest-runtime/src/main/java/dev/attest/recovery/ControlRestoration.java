@@ -34,7 +34,10 @@ final class ControlRestoration {
                 .max()
                 .orElse(0);
         // The hold and the absent workers of older releases were lost, and a raised level cannot be lowered.
-        if (number < FeatureLevel.LATEST.getNumber() && !log.getControl().isLevelHeld()) {
+        // Below the minimum level, a starting worker looks for older ones itself.
+        if (number >= FeatureLevel.MINIMUM.getNumber()
+                && number < FeatureLevel.LATEST.getNumber()
+                && !log.getControl().isLevelHeld()) {
             log.applyChange(
                     "hold the feature level. Run 'attest upgrade release' once all workers have this release",
                     () -> log.readBack(log.getControlWriter().append(new ControlRecord.LevelHold())));

@@ -62,7 +62,6 @@ final class ActiveTask implements Participant {
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
-    private final CommitSupplements supplements;
     private final ProducerIdPublisher producerIds;
     private final TaskHost host;
     private final Agreement agreement;
@@ -85,7 +84,6 @@ final class ActiveTask implements Participant {
     private boolean isWaitingForThread;
     private long enlistedBytes;
     private long sealedBytes;
-    private InputProgress sealedProgress;
 
     ActiveTask(
             VerifiedState state,
@@ -155,13 +153,8 @@ final class ActiveTask implements Participant {
                                         host,
                                         /* isDryRun= */ false,
                                         new CandidateSetClient(changelog.partition(), agreement, context, host))));
-        supplements = new CommitSupplements(changelog.partition(), agreement, context.ownership(), host);
         producerIds = new ProducerIdPublisher(
                 changelog.partition(), context.monitor().getChangelog().id(), context.ownership());
-        sealedProgress = progress;
-        if (last != null && !hasUnsealedRewind) {
-            supplements.recordCommit(last.header(), progress.withTopicIds(inputIds));
-        }
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
     }
@@ -190,7 +183,6 @@ final class ActiveTask implements Participant {
     /** Processes a few slices of input, unless memory is short. Returns false if the store held it back. */
     boolean processInput() {
         checkStore();
-        supplements.pollAppend();
         outputMarkers.advanceRepairs();
         if (growth.isSnapshotDue()) {
             repair.requestSnapshot();
@@ -253,7 +245,7 @@ final class ActiveTask implements Participant {
         }
     }
 
-    /** Returns whether the changelog seems truncated and cannot be repaired, which only a new barrier can prove, a new feature level adds a store, or the execution has ended. */
+    /** Returns whether a new feature level adds a store, or the execution has ended. */
     boolean needsVerification() {
         FeatureLevel latest = context.ownership().control().getFeatureLevel();
         if (latest != level) {
@@ -261,9 +253,7 @@ final class ActiveTask implements Participant {
             lacksInternalStore =
                     !internalStores.containsAll(context.program().listInternalStores(level, InputProgress.INITIAL));
         }
-        return lacksInternalStore
-                || (execution.needsRestart() && pollLastCommit())
-                || (repair.isActive() && !repair.canWriteSnapshot());
+        return lacksInternalStore || (execution.needsRestart() && pollLastCommit());
     }
 
     private boolean processSlice() {
@@ -384,7 +374,6 @@ final class ActiveTask implements Participant {
                 Execution.Staged staged = execution.drain();
                 hasUnsealedRewind = false;
                 outputs = staged.outputs();
-                sealedProgress = staged.progress();
                 record = buffer.seal(
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
@@ -448,7 +437,6 @@ final class ActiveTask implements Participant {
                 state.applyCommit(record);
                 repair.onApplied(record.record());
                 growth.recordCommit(sealedBytes);
-                supplements.recordCommit(record.record().getHeader(), sealedProgress.withTopicIds(inputIds));
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());

@@ -11,7 +11,6 @@ import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
 import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Request;
-import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.OptionalInt;
 import org.apache.kafka.common.TopicPartition;
@@ -54,38 +53,32 @@ final class CandidateSetClient implements PartitionerCandidates {
 
     @Override
     public List<Partitioner> getHashes() {
-        CandidateSet candidates = control.getCandidateSet(epoch);
-        FeatureLevel level = control.getFeatureLevel();
-        boolean canBeSeeded = level.isAtLeast(FeatureLevel.LEVEL_3)
-                || candidates.findUnseededPartition(0, level) >= taskCount
-                || canAllWorkersSeed(level);
-        return canBeSeeded ? candidates.getHashes() : List.of();
+        return control.getCandidateSet(epoch).getHashes();
     }
 
     @Override
     public boolean pollSeed(List<Partitioner> stateHashes) {
-        FeatureLevel level = control.getFeatureLevel();
         CandidateSet candidates = control.getCandidateSet(epoch);
         if (needsWarning && candidates.getHashes().isEmpty()) {
             needsWarning = false;
             LOGGER.warn(CandidateSet.NO_CANDIDATE_ADVICE);
         }
         if (candidates.getHashes().isEmpty()
-                || (candidates.findUnseededPartition(partition, level) != partition
+                || (candidates.findUnseededPartition(partition) != partition
                         && stateHashes.containsAll(candidates.getHashes()))) {
             return true;
         }
-        // Read after the level: a replaced owner's state lacks the keys that an older release has added since.
+        // A replaced owner's state lacks the keys that its successor has added.
         if (control.getTask(partition).claims().stream()
                 .anyMatch(claim -> claim.value().worker().equals(worker))) {
-            appendUpdate(CandidateUpdate.Kind.SEED, partition, level, stateHashes);
+            appendUpdate(CandidateUpdate.Kind.SEED, partition, stateHashes);
         }
         return false;
     }
 
     @Override
     public OptionalInt pollUnseededTask() {
-        int unseeded = control.getCandidateSet(epoch).findUnseededPartition(0, control.getFeatureLevel());
+        int unseeded = control.getCandidateSet(epoch).findUnseededPartition(0);
         if (unseeded >= taskCount) {
             return OptionalInt.empty();
         }
@@ -95,10 +88,9 @@ final class CandidateSetClient implements PartitionerCandidates {
 
     @Override
     public void requestRestriction(List<Partitioner> keyHashes) {
-        FeatureLevel level = control.getFeatureLevel();
         CandidateSet candidates = control.getCandidateSet(epoch);
         scheduleReadBack();
-        if (!reconciler.pollReady() || candidates.findUnseededPartition(0, level) < taskCount) {
+        if (!reconciler.pollReady() || candidates.findUnseededPartition(0) < taskCount) {
             return;
         }
         CandidateSet.Round round = candidates.getRound();
@@ -116,22 +108,18 @@ final class CandidateSetClient implements PartitionerCandidates {
         boolean areSeedsStale =
                 elections.getResult().offsets().stream().anyMatch(offset -> offset > round.startOffset());
         elections = null;
-        if (areSeedsStale && canAllWorkersSeed(level)) {
-            appendUpdate(CandidateUpdate.Kind.RESET, round.resetCount(), level, Partitioner.HASHES);
+        if (areSeedsStale) {
+            appendUpdate(CandidateUpdate.Kind.RESET, round.resetCount(), Partitioner.HASHES);
         } else {
-            appendUpdate(CandidateUpdate.Kind.RESTRICTION, partition, level, keyHashes);
+            appendUpdate(CandidateUpdate.Kind.RESTRICTION, partition, keyHashes);
         }
     }
 
-    /** A worker of an older release writes no seed, so nobody may wait for one. */
-    private boolean canAllWorkersSeed(FeatureLevel level) {
-        return level.isAtLeast(FeatureLevel.LEVEL_3) || !control.getRoster().hasWorkerBelow(FeatureLevel.LEVEL_3);
-    }
-
     /** Does nothing while an earlier append is neither read back nor failed. */
-    private void appendUpdate(CandidateUpdate.Kind kind, int index, FeatureLevel level, List<Partitioner> hashes) {
+    private void appendUpdate(CandidateUpdate.Kind kind, int index, List<Partitioner> hashes) {
         if (reconciler.pollReady()) {
-            reconciler.append(new CandidateUpdate(host.createId(), epoch, kind, index, level, List.copyOf(hashes)));
+            reconciler.append(new CandidateUpdate(
+                    host.createId(), epoch, kind, index, control.getFeatureLevel(), List.copyOf(hashes)));
         }
         scheduleReadBack();
     }

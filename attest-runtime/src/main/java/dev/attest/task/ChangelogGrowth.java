@@ -3,7 +3,6 @@ package dev.attest.task;
 import dev.attest.changelog.Truncator;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
@@ -85,11 +84,9 @@ final class ChangelogGrowth {
         return sets.stream().anyMatch(set -> lagMs / 1_000 > set.windowSeconds());
     }
 
-    /** Below level 3, a worker's rebuild can fail if it ends inside a snapshot. */
     boolean isSnapshotDue() {
         return retainedBytes > MIN_RETAINED_BYTES
-                && retainedBytes > RETAINED_BYTES_PER_STATE_BYTE * store.getDiskBytes()
-                && context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
+                && retainedBytes > RETAINED_BYTES_PER_STATE_BYTE * store.getDiskBytes();
     }
 
     /** Returns {@code progress} with the attributes of the next commit. */

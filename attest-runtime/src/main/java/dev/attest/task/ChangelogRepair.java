@@ -9,7 +9,6 @@ import dev.attest.runtime.Request;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.Snapshot;
 import dev.attest.store.TaskStore;
@@ -69,14 +68,12 @@ final class ChangelogRepair implements AutoCloseable {
         if (!isActive && logStart > 0 && logStart > getFirstNeededOffset()) {
             isActive = true;
             LOGGER.error(
-                    "Task {}: {} starts at offset {}, but a rebuild needs it from offset {}: records were deleted. {}",
+                    "Task {}: {} starts at offset {}, but a rebuild needs it from offset {}: records were deleted."
+                            + " Processing pauses while this worker writes the state again",
                     changelog.partition(),
                     changelog,
                     logStart,
-                    getFirstNeededOffset(),
-                    canWriteSnapshot()
-                            ? "Processing pauses while this worker writes the state again"
-                            : "The task is verified again");
+                    getFirstNeededOffset());
             context.listener().onChangelogTruncation(changelog.partition());
         }
         return isActive;
@@ -100,11 +97,6 @@ final class ChangelogRepair implements AutoCloseable {
         return isActive;
     }
 
-    /** Returns whether every worker can read a snapshot. */
-    boolean canWriteSnapshot() {
-        return context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2);
-    }
-
     int getRecordBytes() {
         return (int) Math.min(MAX_RECORD_BYTES, context.settings().writeBufferBytes());
     }
@@ -112,7 +104,7 @@ final class ChangelogRepair implements AutoCloseable {
     /** Returns whether the next record can be sealed. A snapshot pauses checkpoints, so one precedes it. */
     boolean pollReady() {
         if (!isAwaitingCheckpoint()) {
-            return canWriteSnapshot();
+            return true;
         }
         store.requestCheckpoint();
         store.runMaintenance(host.getNowMs());

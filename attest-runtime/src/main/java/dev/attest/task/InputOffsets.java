@@ -4,26 +4,22 @@ import dev.attest.control.PublishedCommit;
 import dev.attest.log.Log;
 import dev.attest.log.PublishedOffset;
 import dev.attest.runtime.SharedCall;
-import dev.attest.store.FeatureLevel;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /** The offsets of all tasks in some inputs. The tasks of a worker share concurrent calls. Thread-safe. */
 final class InputOffsets {
     private final Log log;
-    private final Supplier<FeatureLevel> level;
     private final List<TopicPartition> partitions;
     private final SharedCall<Map<TopicPartition, Long>> endOffsets = new SharedCall<>(this::fetchEndOffsets);
     private final SharedCall<Map<TopicPartition, PublishedOffset>> committedOffsets =
             new SharedCall<>(this::fetchCommittedOffsets);
 
-    InputOffsets(Log log, List<String> inputs, int taskCount, Supplier<FeatureLevel> level) {
-        this.level = level;
+    InputOffsets(Log log, List<String> inputs, int taskCount) {
         this.log = log;
         partitions = inputs.stream()
                 .flatMap(topic -> IntStream.range(0, taskCount).mapToObj(index -> new TopicPartition(topic, index)))
@@ -51,15 +47,13 @@ final class InputOffsets {
                 });
     }
 
-    /** An offset that names no commit is an operator's or, below feature level 3, can be an older release's. */
+    /** An offset that names no commit is an operator's. */
     private CompletableFuture<Map<TopicPartition, PublishedOffset>> fetchCommittedOffsets() {
         return log.fetchPublishedOffsets(partitions).thenApply(published -> {
             Map<TopicPartition, PublishedOffset> offsets = new LinkedHashMap<>(published);
-            if (level.get().isAtLeast(FeatureLevel.LEVEL_3)) {
-                offsets.values()
-                        .removeIf(offset -> PublishedCommit.decodeMetadata(offset.metadata())
-                                .isEmpty());
-            }
+            offsets.values()
+                    .removeIf(offset ->
+                            PublishedCommit.decodeMetadata(offset.metadata()).isEmpty());
             return offsets;
         });
     }

@@ -9,7 +9,6 @@ import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CopyRole;
 import dev.attest.store.Evidence;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.TransferProgress;
@@ -27,7 +26,6 @@ final class LocalCopy implements Replica {
     private final int partition;
     private final WorkerContext context;
     private final List<Truncator> truncators;
-    private final Level1Truncation level1Truncation;
     private @Nullable TaskStore store;
     private @Nullable String damage;
     private @Nullable String rebuildReason;
@@ -53,7 +51,6 @@ final class LocalCopy implements Replica {
                 partition,
                 context.settings().truncationDelayMs(),
                 new TruncationLimit(partition, context)::pollPermittedOffset);
-        level1Truncation = new Level1Truncation(partition, context);
     }
 
     /**
@@ -155,8 +152,7 @@ final class LocalCopy implements Replica {
     /** A truncation that a starting worker finds is left to the operator, since it can be part of a restore or a reset. */
     @Override
     public boolean mayRepairChangelog() {
-        return (hasRun || getLastSequence() > firstCurrentSequence)
-                && context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2);
+        return hasRun || getLastSequence() > firstCurrentSequence;
     }
 
     /** Notes that the copy has caught up, and saves what a rebuild has read. */
@@ -213,7 +209,6 @@ final class LocalCopy implements Replica {
         for (Truncator truncator : truncators) {
             truncator.truncate(last.header(), context.log(), context.monitor(), context.tearScan());
         }
-        level1Truncation.truncateLog(last.header(), open().getDurableCommit());
     }
 
     /** Runs the store's maintenance when it is due, and at once while memory waits for it. */

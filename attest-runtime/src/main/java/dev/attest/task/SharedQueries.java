@@ -17,7 +17,6 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.MajorityClock;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.SharedCall;
-import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +40,7 @@ public final class SharedQueries {
     private final Map<List<String>, InputOffsets> inputOffsets = new ConcurrentHashMap<>();
 
     public SharedQueries(Log log, Topics topics, LogMonitor monitor, Clock clock) {
-        control = new ControlWriter(log, topics.getControl(), monitor::getFeatureLevel);
+        control = new ControlWriter(log, topics.getControl());
         this.log = log;
         this.monitor = monitor;
         brokerClock = new BrokerClock(log, topics, monitor::getDescription, clock);
@@ -101,11 +100,6 @@ public final class SharedQueries {
             }
 
             @Override
-            public boolean canCommitAttributes() {
-                return monitor.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2) || isDryRun;
-            }
-
-            @Override
             public Request<Boolean> confirmPartitionCount(String topic, int partitionCount) {
                 SharedCall<Boolean> check = sizeChecks.computeIfAbsent(
                         new TopicSize(topic, partitionCount), size -> new SharedCall<>(() -> checkSize(size)));
@@ -140,10 +134,9 @@ public final class SharedQueries {
 
             @Override
             public Request<Boolean> revokePartitioner(int partition, Partitioner hash) {
-                // At feature level 1, no commit has the attribute from which a partitioner is reported.
                 return startRequest(
                         "revoke the partitioner of task " + partition,
-                        () -> isDryRun || control.featureLevel().get() == FeatureLevel.LEVEL_1
+                        () -> isDryRun
                                 ? CompletableFuture.completedFuture(true)
                                 : control.append(new ControlRecord.PartitionerRevocation(partition, hash))
                                         .thenApply(offset -> true));
@@ -178,8 +171,7 @@ public final class SharedQueries {
     private InputOffsets getInputOffsets(List<String> inputs) {
         return inputOffsets.computeIfAbsent(
                 inputs,
-                unused -> new InputOffsets(
-                        log, inputs, monitor.getChangelog().getPartitionCount(), monitor::getFeatureLevel));
+                unused -> new InputOffsets(log, inputs, monitor.getChangelog().getPartitionCount()));
     }
 
     private CompletableFuture<Boolean> checkSize(TopicSize size) {

@@ -11,7 +11,6 @@ import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.Scheduling;
-import dev.attest.store.FeatureLevel;
 import dev.attest.task.DiscardableCall;
 import dev.attest.task.WorkerContext;
 import java.util.ArrayList;
@@ -112,7 +111,7 @@ final class AbandonedCalls {
     }
 
     void publishHolds() {
-        if (!calls.isEmpty() && control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2) && reconciler.pollReady()) {
+        if (!calls.isEmpty() && reconciler.pollReady()) {
             calls.removeIf(this::reconcileHold);
         }
     }

@@ -3,6 +3,7 @@ package dev.attest.worker;
 import dev.attest.changelog.CommittedInputSearch;
 import dev.attest.changelog.TearScan;
 import dev.attest.changelog.UnreadInputSearch;
+import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlNotifier;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Member;
@@ -28,6 +29,7 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.FeatureLevel;
 import dev.attest.task.CopyReport;
 import dev.attest.task.DiskSpace;
 import dev.attest.task.SharedQueries;
@@ -56,6 +58,7 @@ final class ControlLoop extends Loop {
     private final ControlReader control;
     private final ControlNotifier notifier;
     private final UpgradeCoordinator upgrades;
+    private final OlderWorkerCheck olderWorkers;
     private final WorkerContext context;
     private final RandomGenerator random;
     private final List<TaskLoop> taskLoops;
@@ -92,6 +95,12 @@ final class ControlLoop extends Loop {
         Member member = new Member(
                 worker, settings.workerName(), settings.maxFeatureLevel().getNumber(), definition);
         Supplier<UUID> nonces = () -> RandomIds.createId(random);
+        FeatureLevel minLevel = program.getMinFeatureLevel();
+        if (!settings.maxFeatureLevel().isAtLeast(minLevel)) {
+            throw new ConfigurationException("max.feature.level is " + member.maxLevel()
+                    + ", but this application needs at least " + minLevel.getNumber());
+        }
+        olderWorkers = new OlderWorkerCheck(log, program.getTopics(), minLevel, control, this);
         LogMonitor monitor = new LogMonitor(
                 log,
                 program,
@@ -103,7 +112,9 @@ final class ControlLoop extends Loop {
                         nonces,
                         taskCount -> new CommittedInputSearch(
                                 log, program.getTopics().getChangelog(), taskCount, this),
-                        environment.directory()::listPartitions));
+                        environment.directory()::listPartitions,
+                        minLevel,
+                        olderWorkers::poll));
         stageRemoval = new StageRemovalCheck(
                 control,
                 () -> monitor.getChangelog().getPartitionCount(),
@@ -277,6 +288,7 @@ final class ControlLoop extends Loop {
         LogMonitor monitor = context.monitor();
         int taskCount = monitor.getChangelog().getPartitionCount();
         dispatcher.start();
+        olderWorkers.close();
         hasJoined = true;
         LOGGER.info(
                 "Worker {} joins application '{}' of {} tasks, with {} local copies",
@@ -339,6 +351,7 @@ final class ControlLoop extends Loop {
                 placement.close();
             }
             context.monitor().close();
+            olderWorkers.close();
             stageRemoval.close();
             notifier.close();
             control.close();

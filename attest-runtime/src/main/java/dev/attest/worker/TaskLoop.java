@@ -9,7 +9,6 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.TaskStore;
 import dev.attest.task.Task;
 import dev.attest.task.TaskHost;
@@ -64,18 +63,11 @@ final class TaskLoop extends Loop {
         warmUp = new WarmUp(context);
         inputReader = context.log().openReader(LogReader.Purpose.INPUT);
         changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
-        SessionManager sessions = new SessionManager(context.log(), this, random, this::findFeatureLevel);
+        SessionManager sessions = new SessionManager(context.log(), this, random);
         ownerMemory = CommitMemory.createForOwners(context.directory()::isMemtableMemoryExhausted);
         standbyMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
         cycle = new CommitCycle(sessions, inputReader, context.settings(), this, context.clock(), context.listener());
         scheduler = new TaskScheduler(this, this::updateTime, cycle::isFull);
-    }
-
-    /** Returns null until the control topic has been read. */
-    private @Nullable FeatureLevel findFeatureLevel() {
-        return context.monitor().getRunnableAgreement() == null
-                ? null
-                : context.ownership().control().getFeatureLevel();
     }
 
     /** Thread-safe. */

@@ -4,7 +4,6 @@ import static dev.attest.commit.FakeThread.INTERVAL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.CommittedRecord;
-import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -70,15 +69,6 @@ class ArrivalsTest {
         arrivals.startAcquisition(2, 0);
         arrivals.addTask(thread, 0);
         assertThat(arrivals.getDeadlineMs(60_000)).isEqualTo(100);
-    }
-
-    @Test
-    void withoutASpareWriterTheNextCommitStartsWhenTheOnlyOneIsReady() {
-        thread.level = FeatureLevel.LEVEL_1;
-        startTransaction();
-        ArrivingTask task = new ArrivingTask(1).catchUp();
-        thread.runSteps(INTERVAL_MS);
-        assertThat(task.sealTimesMs).containsExactly(5 * REPLICATION_MS - 1);
     }
 
     @Test

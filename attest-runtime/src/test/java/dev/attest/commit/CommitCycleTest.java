@@ -4,22 +4,11 @@ import static dev.attest.commit.FakeThread.INTERVAL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.commit.FakeThread.Seal;
-import dev.attest.store.FeatureLevel;
 import org.junit.jupiter.api.Test;
 
 class CommitCycleTest {
     private final FakeThread thread = new FakeThread();
     private final CommitCycle cycle = thread.cycle;
-
-    @Test
-    void slowBrokersGetOneFetchPerCommitWhenTheOnlyWriterIsReady() {
-        thread.level = FeatureLevel.LEVEL_1;
-        thread.replicationMs = 60;
-        thread.fetchLatencyMs = 40;
-        thread.runSteps(10_000);
-        assertThat(thread.runSteps(3_410)).hasSize(10).containsOnly(new Seal(341, 1, 1, false));
-        assertThat(thread.writers).hasSize(1);
-    }
 
     @Test
     void twoWritersInTurnHalveThePeriod() {

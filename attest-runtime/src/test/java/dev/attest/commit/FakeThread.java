@@ -25,7 +25,6 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
     final List<FakeWriter> writers = new ArrayList<>();
     final Map<CommitPhase, Long> phasesMs = new EnumMap<>(CommitPhase.class);
     final CommitCycle cycle;
-    FeatureLevel level = FeatureLevel.LEVEL_2;
     FakeWriter lastWriter;
     long replicationMs = 2;
     long fetchLatencyMs = 2;
@@ -46,7 +45,7 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
                         .map(id -> CompletableFuture.completedFuture(addWriter()))
                         .toList());
         cycle = new CommitCycle(
-                new SessionManager(log, this, new SplittableRandom(1), () -> level),
+                new SessionManager(log, this, new SplittableRandom(1)),
                 this,
                 new WorkerSettings(
                         "app", "", "", 1, 0, INTERVAL_MS, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),

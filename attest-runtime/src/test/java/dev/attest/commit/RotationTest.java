@@ -4,7 +4,6 @@ import static dev.attest.commit.FakeThread.INTERVAL_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.log.SessionIds;
-import dev.attest.store.FeatureLevel;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -40,17 +39,9 @@ class RotationTest {
     }
 
     @Test
-    void claimsNameSeveralProducersOnlyAtLevelTwo() {
-        thread.level = null;
-        thread.runSteps(10);
-        assertThat(thread.cycle.getReadySession()).isNull();
-        thread.level = FeatureLevel.LEVEL_1;
-        assertThat(thread.cycle.getReadySession()).isNull();
+    void sessionIdNamesAllProducers() {
         thread.runSteps(10);
         Session session = thread.cycle.getReadySession();
-        assertThat(SessionIds.listProducerIds(session.getId())).hasSize(1);
-        thread.level = FeatureLevel.LEVEL_2;
-        thread.runSteps(10);
         assertThat(SessionIds.listProducerIds(session.getId()))
                 .hasSize(3)
                 .doesNotHaveDuplicates()

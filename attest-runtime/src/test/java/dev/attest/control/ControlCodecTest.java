@@ -42,9 +42,9 @@ class ControlCodecTest {
 
     /** The fixture has one line for each of {@link #RECORDS}: its key, and its value in hexadecimal. */
     @Test
-    void formatVersion1OpensAndIsStillWritten() throws IOException {
+    void formatVersion1OpensAndAnIdentityKeepsItsKey() throws IOException {
         List<String> lines = Files.readAllLines(Path.of("src/test/resources/control-records-v1.txt"));
-        assertThat(RECORDS.stream().map(ControlCodecTest::formatRecord)).containsExactlyElementsOf(lines);
+        assertThat(lines).endsWith(formatRecord(RECORDS.get(RECORDS.size() - 1)));
         assertThat(lines.stream()
                         .map(line -> ControlCodec.decodeValue(HexFormat.of().parseHex(line.split(" ", -1)[1])))
                         .toList())
@@ -57,26 +57,28 @@ class ControlCodecTest {
         var reset = new ControlRecord.CandidateUpdate(
                 new UUID(5, 6), 1, ControlRecord.CandidateUpdate.Kind.RESET, 2, FeatureLevel.LEVEL_3, List.of());
         byte[] value = ControlCodec.encodeValue(reset);
-        WireReader wrapper = new WireReader("wrapper", value, 1);
-        assertThat(List.of(wrapper.readCount(), wrapper.readCount())).containsExactly(3, Integer.MAX_VALUE);
-        WireReader content = new WireReader("reset", Base64.getDecoder().decode(wrapper.readString()), 2);
+        WireReader content = new WireReader("reset", value, 2);
 
         assertThat(content.readCount()).as("record type").isEqualTo(37);
         assertThat(ControlCodec.decodeValue(value)).isEqualTo(reset);
     }
 
     @Test
-    void recordsThatPrecedeLevel2AreHaltsOfFormatVersion1() {
+    void wrappedRecordsOfOlderReleasesOpen() {
         Definition definition = Definition.create(
                 new Topics("app", List.of("in", "both"), List.of("out", "both"), List.of()),
                 List.of(new StoreDefinition("seen", StoreDefinition.Kind.WINDOWED_SET, 60)));
         for (ControlRecord record : List.of(
                 new ControlRecord.LevelHold(),
-                ControlRecord.Member.createVersion1(WORKER),
                 new ControlRecord.Member(WORKER, "name", 3, definition),
                 new ControlRecord.Proposal(4, new UUID(5, 6), definition))) {
             byte[] value = ControlCodec.encodeValue(record);
-            assertThat(HexFormat.of().formatHex(value)).startsWith("01" + "06" + "feffffff0f");
+            byte[] wrapped = new WireWriter(1)
+                    .writeLong(3)
+                    .writeLong(Integer.MAX_VALUE)
+                    .writeString(Base64.getEncoder().encodeToString(value))
+                    .toByteArray();
+            assertThat(ControlCodec.decodeValue(wrapped)).isEqualTo(record);
             assertThat(ControlCodec.decodeValue(value)).isEqualTo(record);
         }
     }
@@ -84,7 +86,7 @@ class ControlCodecTest {
     @Test
     void recordsOfLevel2AreDecodedUnchanged() {
         assertThat(RECORDS.stream()
-                        .map(record -> ControlCodec.decodeValue(ControlCodec.encodeValue(record, FeatureLevel.LEVEL_2)))
+                        .map(record -> ControlCodec.decodeValue(ControlCodec.encodeValue(record)))
                         .toList())
                 .usingRecursiveComparison()
                 .isEqualTo(RECORDS);

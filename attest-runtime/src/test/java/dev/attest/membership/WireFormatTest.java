@@ -7,7 +7,6 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.WorkerId;
 import dev.attest.runtime.Stall;
 import dev.attest.store.CorruptionException;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.TransferProgress;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.task.CopyReport;
@@ -56,7 +55,6 @@ class WireFormatTest {
         byte[] expected = HexFormat.of()
                 .parseHex("01" + WORKER_HEX + "140216" + "01016e017a04" + "010a060c010e" + "01020172" + "021012");
 
-        assertThat(HEARTBEAT.encode(FeatureLevel.LEVEL_1)).isEqualTo(expected);
         assertThat(Heartbeat.decode(expected)).isEqualTo(HEARTBEAT);
     }
 
@@ -65,7 +63,6 @@ class WireFormatTest {
         LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(), 0);
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "020406");
 
-        assertThat(leaderHeartbeat.encode(FeatureLevel.LEVEL_1).payload()).isEqualTo(expected);
         assertThat(LeaderHeartbeat.decode(new ControlRecord.LeaderHeartbeatRecord(expected)))
                 .isEqualTo(leaderHeartbeat);
     }
@@ -75,7 +72,6 @@ class WireFormatTest {
         LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 1, 3, List.of(), 0);
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "0204" + "8680808020");
 
-        assertThat(leaderHeartbeat.encode(FeatureLevel.LEVEL_1).payload()).isEqualTo(expected);
         assertThat(LeaderHeartbeat.decode(new ControlRecord.LeaderHeartbeatRecord(expected)))
                 .isEqualTo(leaderHeartbeat);
     }
@@ -96,31 +92,28 @@ class WireFormatTest {
         assertThat(createHeartbeat(Collections.nCopies(
                                 2048,
                                 copy.withStall(new Stall(Stall.Cause.HALTED, "\u20ac".repeat(300), Long.MAX_VALUE))))
-                        .encode(FeatureLevel.LATEST))
+                        .encode())
                 .hasSizeLessThan(1_000_000);
     }
 
     @Test
-    void pendingWarmUpIsTaggedInVersion2AndRestoringInVersion1() {
+    void pendingWarmUpIsTaggedInVersion2() {
         CopyReport standby = CopyReport.createWithoutStall(3, PhaseName.STANDBY, 10, 0, 0, null, false, 0, 0);
-        CopyReport restoring = CopyReport.createWithoutStall(3, PhaseName.RESTORING, 10, 0, 0, null, false, 0, 0);
         Heartbeat heartbeat = createHeartbeat(List.of(standby.withWarmUpPending(true)));
 
-        assertThat(Heartbeat.decode(heartbeat.encode(FeatureLevel.LATEST))).isEqualTo(heartbeat);
-        assertThat(heartbeat.encode(FeatureLevel.LEVEL_1))
-                .isEqualTo(createHeartbeat(List.of(restoring)).encode(FeatureLevel.LEVEL_1));
+        assertThat(Heartbeat.decode(heartbeat.encode())).isEqualTo(heartbeat);
     }
 
     @Test
     void heartbeatCarriesTheProgressOfATransfer() {
         Heartbeat heartbeat = createHeartbeat(List.of(COPY.withTransfer(new TransferProgress(30, 20, 10))));
 
-        assertThat(Heartbeat.decode(heartbeat.encode(FeatureLevel.LEVEL_2))).isEqualTo(heartbeat);
+        assertThat(Heartbeat.decode(heartbeat.encode())).isEqualTo(heartbeat);
     }
 
     @Test
     void rejectsTruncatedHeartbeats() {
-        byte[] bytes = TAGGED_HEARTBEAT.encode(FeatureLevel.LEVEL_2);
+        byte[] bytes = TAGGED_HEARTBEAT.encode();
         for (int length = 0; length < bytes.length; length++) {
             byte[] prefix = Arrays.copyOf(bytes, length);
             assertThatThrownBy(() -> Heartbeat.decode(prefix)).isInstanceOf(CorruptionException.class);
@@ -132,7 +125,7 @@ class WireFormatTest {
         Random random = new Random(1);
         int rejectedCount = 0;
         for (int round = 0; round < 20_000; round++) {
-            byte[] bytes = TAGGED_HEARTBEAT.encode(FeatureLevel.LEVEL_2);
+            byte[] bytes = TAGGED_HEARTBEAT.encode();
             for (int i = random.nextInt(4); i >= 0; i--) {
                 bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
             }
@@ -146,13 +139,12 @@ class WireFormatTest {
     }
 
     @Test
-    void taggedFieldsAreOmittedAtLevel1AndMatchFormatVersion2() {
-        String version1 = HexFormat.of().formatHex(HEARTBEAT.encode(FeatureLevel.LEVEL_1));
+    void taggedFieldsMatchFormatVersion2() {
+        String version1 = "01" + WORKER_HEX + "140216" + "01016e017a04" + "010a060c010e" + "01020172" + "021012";
         String fields = "0207010a0201640602" + "040401020104";
         byte[] expected = HexFormat.of().parseHex("02" + version1.substring(2) + "02" + fields);
 
-        assertThat(TAGGED_HEARTBEAT.encode(FeatureLevel.LEVEL_1)).asHexString().isEqualToIgnoringCase(version1);
-        assertThat(TAGGED_HEARTBEAT.encode(FeatureLevel.LEVEL_2)).isEqualTo(expected);
+        assertThat(TAGGED_HEARTBEAT.encode()).isEqualTo(expected);
         assertThat(Heartbeat.decode(expected)).isEqualTo(TAGGED_HEARTBEAT);
         assertThat(Heartbeat.decode(HexFormat.of().parseHex("02" + version1.substring(2) + "03" + fields + "7001ff")))
                 .as("with an unknown optional field")
@@ -160,13 +152,9 @@ class WireFormatTest {
     }
 
     @Test
-    void leaderHeartbeatHoldsProbedTasksFromLevel2() {
+    void leaderHeartbeatHoldsProbedTasks() {
         LeaderHeartbeat expected = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(7), 0);
 
-        assertThat(LeaderHeartbeat.decode(expected.encode(FeatureLevel.LEVEL_2)))
-                .isEqualTo(expected);
-        assertThat(expected.encode(FeatureLevel.LEVEL_1).payload())
-                .asHexString()
-                .isEqualTo("0101" + WORKER_HEX + "020406");
+        assertThat(LeaderHeartbeat.decode(expected.encode())).isEqualTo(expected);
     }
 }

@@ -2,7 +2,7 @@ package dev.attest.store;
 
 /** Which formats an application's workers may write. An application's level never decreases. */
 public enum FeatureLevel {
-    /** Only what a release of format version 1 can read, so that a rollback to it works. */
+    /** Format version 1. */
     LEVEL_1(1),
     /** Format version 2, whose records end in tagged fields. */
     LEVEL_2(2),
@@ -12,6 +12,9 @@ public enum FeatureLevel {
 
     /** Format version 2, with records and fields that a worker of level 3 would ignore or reject. */
     LEVEL_4(4);
+
+    /** The lowest level at which this release runs tasks. It still reads what was stored below it. */
+    public static final FeatureLevel MINIMUM = LEVEL_3;
 
     /** The highest level that this release supports. */
     public static final FeatureLevel LATEST = LEVEL_4;

@@ -168,7 +168,7 @@ class CandidateSetTest {
         deployment.deploy(defineChecked(LEARNED), 0);
         processKey(KEY, 0);
         processKey(KEY, 1);
-        assertThat(deployment.readControl().getFeatureLevel()).isEqualTo(FeatureLevel.LEVEL_1);
+        assertThat(deployment.readControl().getFeatureLevel()).isEqualTo(FeatureLevel.MINIMUM);
         assertThat(listPartitionsWithState(KEY)).containsExactly(0);
     }
 
@@ -250,7 +250,7 @@ class CandidateSetTest {
         List<ControlRecord.Identity> identities = deployment.readControl().getIdentities();
         deployment.settle();
         deployment.cluster.getPartition(Deployment.INTERNAL_TOPICS.getControl()).loseTail(0);
-        appendControlRecord(new ControlRecord.Level(FeatureLevel.LEVEL_2));
+        appendControlRecord(new ControlRecord.Level(FeatureLevel.LATEST));
         identities.forEach(this::appendControlRecord);
     }
 

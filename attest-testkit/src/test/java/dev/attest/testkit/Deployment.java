@@ -8,11 +8,13 @@ import dev.attest.log.Cursor;
 import dev.attest.log.Topics;
 import dev.attest.store.InputPosition;
 import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.ClusterFixture;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,11 @@ final class Deployment {
         cluster.createTopics(
                 new Topics(TestDriver.APPLICATION_ID, List.of(), List.of(userTopics), List.of()), TASK_COUNT, 1 << 20);
         operator = new ControlWriter(cluster.connect(), INTERNAL_TOPICS.getControl());
+    }
+
+    /** Replaces the topics by those that an older release has left at feature level 1. */
+    void loadLevel1Fixture(String name) {
+        ClusterFixture.loadFile(Path.of("src/test/resources/level-1", name + ".txt"), cluster, scheduler);
     }
 
     /** Starts or restarts the workers with {@code application}, and lets the placement settle. */

@@ -16,7 +16,6 @@ import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.TransientException;
-import dev.attest.control.ControlRecord;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.Topics;
 import dev.attest.recovery.DamagedLog;
@@ -75,11 +74,7 @@ class ExpiredTombstoneTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void longStopAtLevel1Halts(boolean hasSupplement) {
-        holdLevel();
-        deployment.sendToAll(
-                "more-rows", "ahead", hasSupplement ? deployment.scheduler.getEpochMs() + 10 * RETENTION_MS : 0);
-        deployment.deploy(JOIN, 0);
-        deployment.killWorker(0);
+        deployment.loadLevel1Fixture(hasSupplement ? "table-with-future-row" : "table");
         if (!hasSupplement) {
             var unused = deployment
                     .cluster
@@ -94,18 +89,12 @@ class ExpiredTombstoneTest {
 
         assertHalt();
 
-        var unused = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
-        deployment.settle();
         acceptGapsWithBacklog();
         assertThat(joinRecord()).hasSize(2).containsOnly("[kept=1, key-0=ahead, new=2]");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void shortStopOfALongIdleTableCausesNoHalt(boolean isAtLevel1) {
-        if (isAtLevel1) {
-            holdLevel();
-        }
+    @Test
+    void shortStopOfALongIdleTableCausesNoHalt() {
         deployment.deploy(JOIN, 0);
         deployment.scheduler.runFor(2 * RETENTION_MS);
         deployment.killWorker(0);
@@ -565,11 +554,6 @@ class ExpiredTombstoneTest {
     private void assertHalt() {
         assertThat(joinRecord()).isEmpty();
         assertThat(deployment.readControl().getTask(0).halt().reason()).contains("delete.retention.ms");
-    }
-
-    private void holdLevel() {
-        var unused = deployment.operator.append(new ControlRecord.LevelHold());
-        deployment.settle();
     }
 
     private void acceptGaps(ResultPolicy policy) {

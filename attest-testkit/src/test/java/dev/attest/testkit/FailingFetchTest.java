@@ -9,7 +9,6 @@ import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
-import dev.attest.store.FeatureLevel;
 import dev.attest.task.CopyReport;
 import dev.attest.testkit.simulation.Route;
 import java.util.List;
@@ -57,10 +56,7 @@ class FailingFetchTest {
                 .getPartition(Deployment.INTERNAL_TOPICS.getHeartbeat())
                 .beginOutage();
         deployment.scheduler.runFor(5_000);
-        var unused = new ControlWriter(
-                        deployment.cluster.connect(),
-                        Deployment.INTERNAL_TOPICS.getControl(),
-                        () -> FeatureLevel.LATEST)
+        var unused = new ControlWriter(deployment.cluster.connect(), Deployment.INTERNAL_TOPICS.getControl())
                 .append(new ControlRecord.Placement(
                         0, owner.getStatus().id(), List.of(other.getStatus().id()), List.of()));
         deployment.settle();

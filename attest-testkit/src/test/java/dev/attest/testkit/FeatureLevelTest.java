@@ -1,37 +1,40 @@
 package dev.attest.testkit;
 
 import static dev.attest.store.FeatureLevel.LEVEL_1;
-import static dev.attest.store.FeatureLevel.LEVEL_2;
+import static dev.attest.store.FeatureLevel.LEVEL_3;
 import static dev.attest.store.FeatureLevel.LEVEL_4;
-import static dev.attest.testkit.DeploymentTest.defineDeduplication;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
+import dev.attest.api.Partitioning;
+import dev.attest.api.Processors;
+import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord;
-import dev.attest.control.Identities;
 import dev.attest.control.UpgradeStatus;
+import dev.attest.control.WireWriter;
 import dev.attest.control.WorkerId;
-import dev.attest.execution.ApplicationProgram;
-import dev.attest.log.Topics;
+import dev.attest.membership.Heartbeat;
 import dev.attest.store.FeatureLevel;
-import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
-/** The records of format version 1 are written by hand here; {@code RollingUpgradeIT} runs that release. */
+/** The rules of the feature level. {@code RollingUpgradeIT} and {@code StoredDataUpgradeIT} run the older releases. */
 class FeatureLevelTest {
-    private static final Application SHORT_WINDOW = defineDeduplication(Duration.ofHours(1));
-    private static final Application LONG_WINDOW = defineDeduplication(Duration.ofDays(7));
-    private static final WorkerId VERSION_1_WORKER = new WorkerId(new UUID(0xabcdef01L << 32, 1), new UUID(2, 2));
+    private static final Application APPLICATION = Application.builder()
+            .addOutput(Fixtures.OUTPUT, Partitioning.SAME_AS_INPUT)
+            .addInput(Fixtures.INPUT, Processors.forward(Fixtures.OUTPUT))
+            .build();
+    private static final WorkerId OLDER_WORKER = new WorkerId(new UUID(0xabcdef01L << 32, 1), new UUID(2, 2));
 
-    private final Deployment deployment = new Deployment(1, "input", "output");
+    private final Deployment deployment = new Deployment(1, "input", "output", "added");
 
     @Test
     void newApplicationStartsAtLevel4WhichNoLaterRecordLowers() {
-        deployment.deploy(SHORT_WINDOW, 0);
+        deployment.deploy(APPLICATION, 0);
         assertLevel(LEVEL_4);
         appendRecord(new ControlRecord.Level(LEVEL_1));
         appendRecord(new ControlRecord.LevelHold());
@@ -39,81 +42,130 @@ class FeatureLevelTest {
     }
 
     @Test
-    void absentVersion1WorkerCountsUntilItIsRemoved() {
-        startVersion1Worker(SHORT_WINDOW);
-        deployment.deploy(SHORT_WINDOW, 0);
+    void heldLevelRisesOnceItIsReleasedAndEveryWorkerSupportsTheNextOne() {
+        appendRecord(new ControlRecord.LevelHold());
+        deployment.deploy(APPLICATION, 0, 1);
+        assertLevel(LEVEL_3);
+        var absent = new ControlRecord.Member(
+                OLDER_WORKER, "", 3, deployment.readControl().getAgreement().getDefinition());
+        appendRecord(absent);
+        appendTombstone(new ControlRecord.LevelHold());
         deployment.scheduler.runFor(120_000);
-        assertLevel(LEVEL_1);
-        deployment.deploy(SHORT_WINDOW, 0);
-        assertLevel(LEVEL_1);
-        assertThat(deployment.countRunningTasks(0)).isEqualTo(Deployment.TASK_COUNT);
+        assertLevel(LEVEL_3);
         assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
                 .containsExactly("Feature level 4 waits for [abcdef01]");
-        appendTombstone(ControlRecord.Member.createVersion1(VERSION_1_WORKER));
+        appendTombstone(absent);
         assertLevel(LEVEL_4);
     }
 
     @Test
-    void placementOfAVersion1CoordinatorIsIgnoredAboveLevel1() {
-        deployment.deploy(SHORT_WINDOW, 0);
-        var placement = deployment.readControl().getTask(0).placement();
-        startVersion1Worker(SHORT_WINDOW);
+    void workersRaiseLevel1AfterTheSilenceOfAKilledWorkerAndIgnoreIt() {
+        deployment.loadLevel1Fixture("rolled-back-input");
+        var control = deployment.readControl();
+        control.getRoster().listMembers().forEach(this::appendTombstone);
+        appendRecord(new ControlRecord.Member(
+                OLDER_WORKER, "", 2, control.getAgreement().getDefinition()));
+        appendOlderHeartbeat();
+        long controlEnd = getControlEnd();
+
+        deployment.restartWorker(0, APPLICATION);
+        deployment.scheduler.runFor(8_000);
+        assertThat(getControlEnd()).isEqualTo(controlEnd);
+        // This worker's probe finds the heartbeats of worker 0.
+        deployment.deploy(APPLICATION, 1);
+
         assertLevel(LEVEL_4);
-        assertThat(deployment.readControl().getTask(0).placement()).isEqualTo(placement);
+        assertProcessingContinues();
     }
 
     @Test
-    void levelRisesOnlyAsFarAsEveryWorkerSupports() {
-        var level2Worker = new ControlRecord.Member(new WorkerId(new UUID(3, 3), new UUID(4, 4)), "old", 2, null);
+    void runningOlderWorkerCausesARefusalThatWritesNothing() {
+        deployment.loadLevel1Fixture("rolled-back-input");
+        appendOlderHeartbeatsPeriodically();
+        assertRefusal("of an older release is running");
+    }
+
+    @Test
+    void holdOfLevel1CausesARefusalUntilItIsReleased() {
+        deployment.loadLevel1Fixture("rolled-back-input");
         appendRecord(new ControlRecord.LevelHold());
-        deployment.deploy(SHORT_WINDOW, 0);
-        appendRecord(level2Worker);
+        assertRefusal("attest upgrade release");
         appendTombstone(new ControlRecord.LevelHold());
-        assertLevel(LEVEL_2);
-        appendTombstone(level2Worker);
-        assertLevel(LEVEL_4);
+        deployment.deploy(APPLICATION, 0);
+        assertProcessingContinues();
     }
 
     @Test
-    void heldLevelRisesWhenItIsReleased() {
-        appendRecord(new ControlRecord.LevelHold());
-        deployment.deploy(SHORT_WINDOW, 0, 1);
+    void unavailableHeartbeatTopicDoesNotCountAsSilence() {
+        deployment.loadLevel1Fixture("rolled-back-input");
+        SimulatedPartition heartbeats = deployment.cluster.getPartition(Deployment.INTERNAL_TOPICS.getHeartbeat());
+        heartbeats.beginOutage();
+        deployment.deploy(APPLICATION, 0);
+        deployment.scheduler.runFor(60_000);
         assertLevel(LEVEL_1);
-        appendTombstone(new ControlRecord.LevelHold());
-        assertLevel(LEVEL_4);
-    }
-
-    @Test
-    void runningWorkerAppliesTheLongerWindowThatAVersion1WorkerPins() {
-        appendRecord(new ControlRecord.LevelHold());
-        deployment.deploy(SHORT_WINDOW, 0);
-        startVersion1Worker(LONG_WINDOW);
-        assertThat(processRetryAfterThreeHours()).containsExactly("a");
-    }
-
-    @Test
-    void longerWindowWaitsForAVersion1WorkerThatCannotApplyIt() {
-        appendRecord(new ControlRecord.LevelHold());
-        deployment.deploy(SHORT_WINDOW, 0);
-        startVersion1Worker(SHORT_WINDOW);
-        deployment.deploy(LONG_WINDOW, 0);
-        assertThat(processRetryAfterThreeHours()).containsExactly("a", "a");
-    }
-
-    private List<String> processRetryAfterThreeHours() {
-        deployment.sendToAll(
-                "input", "a", Scheduler.START_EPOCH_MS - Duration.ofHours(3).toMillis());
-        deployment.sendToAll("input", "a", Scheduler.START_EPOCH_MS);
+        heartbeats.endOutage();
         deployment.settle();
-        return deployment.readValues("output", 1);
+        assertProcessingContinues();
     }
 
-    private void startVersion1Worker(Application application) {
-        ApplicationProgram program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
-        Topics topics = program.getTopics();
-        appendRecord(Identities.createIdentity(
-                topics, deployment.cluster.describeTopics(topics.listAll()), program.getStores()));
-        appendRecord(new ControlRecord.Placement(0, VERSION_1_WORKER, List.of(), List.of()));
+    @Test
+    void workerWithAFailedCheckWritesNothingAtLevel1() {
+        deployment.loadLevel1Fixture("rolled-back-input");
+        deployment.cluster.createTopic("input", Deployment.TASK_COUNT, 1 << 20);
+        long controlEnd = getControlEnd();
+        deployment.deploy(APPLICATION, 0);
+        assertThat(getControlEnd()).isEqualTo(controlEnd);
+        assertThat(deployment.getWorker(0).getStatus().fault()).contains("input");
+    }
+
+    @Test
+    void workerWithAnotherDefinitionDoesNotRaiseLevel1() {
+        deployment.loadLevel1Fixture("rolled-back-input");
+        Application swapped = Application.builder()
+                .addOutput(Fixtures.INPUT)
+                .addInput(Fixtures.OUTPUT, Processors.forward(Fixtures.INPUT))
+                .build();
+        assertThatThrownBy(() -> deployment.deploy(swapped, 0)).isInstanceOf(ConfigurationException.class);
+        assertLevel(LEVEL_1);
+    }
+
+    private void assertRefusal(String expectedCause) {
+        long controlEnd = getControlEnd();
+        assertThatThrownBy(() -> deployment.deploy(APPLICATION, 0))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("feature level 1", expectedCause);
+        deployment.killWorker(0);
+        assertThat(getControlEnd()).isEqualTo(controlEnd);
+    }
+
+    private void assertProcessingContinues() {
+        deployment.sendToAll("input", "b", deployment.scheduler.getEpochMs());
+        deployment.settle();
+        for (int partition = 0; partition < Deployment.TASK_COUNT; partition++) {
+            assertThat(deployment.readValues("output", partition)).containsExactly("a", "b");
+        }
+    }
+
+    private long getControlEnd() {
+        return deployment.readControl().getPosition();
+    }
+
+    private void appendOlderHeartbeatsPeriodically() {
+        appendOlderHeartbeat();
+        deployment.scheduler.schedule(5_000, this::appendOlderHeartbeatsPeriodically);
+    }
+
+    /** The fields of format version 1 are the worker, its uptime, its state, its stall and no details. */
+    private void appendOlderHeartbeat() {
+        byte[] value = new WireWriter(1)
+                .writeWorker(OLDER_WORKER)
+                .writeLong(1)
+                .writeEnum(Heartbeat.State.ACTIVE)
+                .writeLong(0)
+                .writeLong(0)
+                .toByteArray();
+        deployment.cluster.append(
+                new ProducerRecord<>(Deployment.INTERNAL_TOPICS.getHeartbeat().topic(), 0, null, value));
     }
 
     private void appendRecord(ControlRecord record) {

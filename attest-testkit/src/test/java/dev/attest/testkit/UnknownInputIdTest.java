@@ -10,12 +10,10 @@ import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
-import dev.attest.control.ControlRecord;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
-import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -36,10 +34,9 @@ class UnknownInputIdTest {
 
     private final Deployment deployment = new Deployment(1, "input", "output", "added");
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void recreatedInputHaltsUntilTheOperatorMovesItToItsStart(boolean raisesLevel) {
-        addAndRollBackInput(raisesLevel);
+    @Test
+    void recreatedInputHaltsUntilTheOperatorMovesItToItsStart() {
+        addAndRollBackInput();
         deployment.cluster.createTopic("added", TASK_COUNT, 1 << 20);
         addInputAndAssertHalt();
 
@@ -51,10 +48,9 @@ class UnknownInputIdTest {
         resumeAndAssertResults();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void retainedInputContinuesAtItsPositionAfterKeepOffsets(boolean raisesLevel) {
-        addAndRollBackInput(raisesLevel);
+    @Test
+    void retainedInputContinuesAtItsPositionAfterKeepOffsets() {
+        addAndRollBackInput();
         addInputAndAssertHalt();
 
         runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), true, ResultPolicy.EXACT));
@@ -64,7 +60,7 @@ class UnknownInputIdTest {
 
     @Test
     void secondRollbackNeedsNoPosition() {
-        addAndRollBackInput(false);
+        addAndRollBackInput();
         addInputAndAssertHalt();
 
         deployment.deploy(defineForwarding().build(), 0);
@@ -74,14 +70,23 @@ class UnknownInputIdTest {
         assertResults("a", "d");
     }
 
-    private void addAndRollBackInput(boolean raisesLevel) {
-        var unused = deployment.operator.append(new ControlRecord.LevelHold());
-        deployment.settle();
-        deployment.deploy(defineForwarding().build(), 0);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitSupplementDecidesWithoutAnOperator(boolean isRecreated) {
+        deployment.loadLevel1Fixture("rolled-back-input");
+        if (isRecreated) {
+            deployment.cluster.createTopic("added", TASK_COUNT, 1 << 20);
+        }
+        sendValue("added", "b");
+        sendValue("added", "c");
         deployment.deploy(defineAddition(), 0);
-        sendValue("added", "a");
-        deployment.deploy(defineForwarding().build(), 0);
-        deployment.killWorker(0);
+        deployment.getWorker(0).throwNextHalt();
+        assertResults("a", "b", "c");
+    }
+
+    /** The fixture's application has added the input, forwarded its value "a", and rolled it back. */
+    private void addAndRollBackInput() {
+        deployment.loadLevel1Fixture("rolled-back-input");
         for (int partition : PARTITIONS) {
             deployment.cluster.append(new ProducerRecord<byte[], byte[]>(
                     Deployment.INTERNAL_TOPICS.getControl().topic(),
@@ -90,12 +95,7 @@ class UnknownInputIdTest {
                     ("supplement/" + partition).getBytes(UTF_8),
                     null));
         }
-        if (raisesLevel) {
-            var unusedRelease = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
-        }
         deployment.deploy(defineForwarding().build(), 0);
-        assertThat(deployment.readControl().getFeatureLevel())
-                .isEqualTo(raisesLevel ? FeatureLevel.LATEST : FeatureLevel.LEVEL_1);
     }
 
     private void addInputAndAssertHalt() {

@@ -22,7 +22,6 @@ import dev.attest.payments.Total;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommittedRecord;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.engine.KeyValueReplay;
 import java.io.IOException;
 import java.net.URI;
@@ -140,7 +139,7 @@ public final class GetCommand implements Callable<Integer> {
             return null;
         }
         CandidateSet candidates = control.getCandidateSet(agreement.getCandidateEpoch());
-        return candidates.findUnseededPartition(0, FeatureLevel.LEVEL_3) < source.getPartitionCount()
+        return candidates.findUnseededPartition(0) < source.getPartitionCount()
                 ? null
                 : candidates.getHashes().stream().findFirst().orElse(null);
     }

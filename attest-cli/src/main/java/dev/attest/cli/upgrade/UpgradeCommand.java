@@ -85,6 +85,12 @@ public final class UpgradeCommand implements Runnable {
                     throw new IllegalStateException("the feature level is already " + FeatureLevel.LATEST.getNumber()
                             + ", and never decreases");
                 }
+                if (!control.getFeatureLevel().isAtLeast(FeatureLevel.MINIMUM)) {
+                    throw new IllegalStateException(
+                            "feature level " + control.getFeatureLevel().getNumber()
+                                    + " cannot be held, because this release runs no task below level "
+                                    + FeatureLevel.MINIMUM.getNumber());
+                }
                 writer.append(new ControlRecord.LevelHold()).join();
             }
             case RELEASE ->

@@ -4,7 +4,6 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.WorkerId;
 import dev.attest.log.LogDescription;
-import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -13,7 +12,6 @@ import dev.attest.testkit.simulation.SimulatedTransaction;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import dev.attest.worker.WorkerStatus;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -182,18 +180,10 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
                 .filter(worker -> !worker.equals(owner) && getScheduler().drawChance(0.5))
                 .toList();
         ControlRecord placement = new ControlRecord.Placement(partition, owner, standbys, revokedClaims);
-        byte[] levelKey = ControlCodec.encodeKey(new ControlRecord.Level(FeatureLevel.LEVEL_2));
-        FeatureLevel level = environment.cluster().getPartition(control).readCommitted(0).stream()
-                        .anyMatch(record -> Arrays.equals(record.key(), levelKey))
-                ? FeatureLevel.LEVEL_2
-                : FeatureLevel.LEVEL_1;
         environment
                 .cluster()
                 .append(new ProducerRecord<>(
-                        control.topic(),
-                        0,
-                        ControlCodec.encodeKey(placement, level),
-                        ControlCodec.encodeValue(placement, level)));
+                        control.topic(), 0, ControlCodec.encodeKey(placement), ControlCodec.encodeValue(placement)));
     }
 
     private Scheduler getScheduler() {

@@ -79,7 +79,7 @@ record Scenario(
                 logDamage);
     }
 
-    /** A run that begins at feature level 1 is upgraded by the restarts after a third of its fault period. */
+    /** A run that begins at the minimum feature level is upgraded by the restarts after a third of its fault period. */
     WorkerSettings createSettings(String workerName, int machineIndex, long nowMs) {
         return new WorkerSettings(
                 settings.applicationId(),
@@ -118,7 +118,7 @@ record Scenario(
                 scheduler.drawElement(List.of(3_000L, 10_000L)),
                 scheduler.drawElement(List.of(0L, 500L, 5_000L, 3_600_000L)),
                 scheduler.drawElement(List.of(1_000L, 30_000L)),
-                scheduler.drawElement(List.of(FeatureLevel.values())));
+                scheduler.drawElement(List.of(FeatureLevel.MINIMUM, FeatureLevel.LATEST)));
     }
 
     private static StoreOptions drawStoreOptions(Scheduler scheduler) {

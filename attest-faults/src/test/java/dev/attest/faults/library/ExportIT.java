@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.attest.faults.process.PaymentsJob;
+import dev.attest.faults.process.PreviousRelease;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -160,12 +161,14 @@ class ExportIT {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void exportOmitsExpiredIdsAndRefusesATruncatedChangelog(int featureLevel) throws IOException {
-        String name = "level" + featureLevel;
+    void exportOmitsExpiredIdsAndRefusesATruncatedChangelog(int formatVersion)
+            throws IOException, InterruptedException {
+        String name = "format" + formatVersion;
         try (PaymentsJob job =
                 new PaymentsJob(cluster, directory, name, 1, Duration.ofSeconds(100), Workload.DEFAULT)) {
-            job.setProperty("max.feature.level", featureLevel);
-            ChildProcess worker = job.startWorker();
+            ChildProcess worker = formatVersion == 1
+                    ? job.startWorker(PreviousRelease.VERSION_0_1_0.buildLauncher())
+                    : job.startWorker();
             for (int round = 0; round < 10; round++) {
                 job.sendEvents(2_000, settings -> settings.setEventTime(0, 10));
                 job.checkResults();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.commit.CommitCycle;
 import dev.attest.commit.CommitListener;
+import dev.attest.commit.CommitPhase;
 import dev.attest.commit.Participant;
 import dev.attest.commit.Session;
 import dev.attest.commit.SessionManager;
@@ -22,6 +23,7 @@ import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Rotates the producers of a session that holds a claim, by raising the feature level. */
+/** Rotates the producers of a session that holds a claim, by a commit after a day. */
 class ClaimRenewalTest {
     private static final TopicPartition CONTROL = new TopicPartition("control", 0);
     private static final String CHANGELOG = "changelog";
@@ -42,7 +44,6 @@ class ClaimRenewalTest {
     private final Log log = createLog(scheduler);
     private final ControlWriter writer = new ControlWriter(log, CONTROL);
     private final Owner owner = new Owner();
-    private FeatureLevel level = FeatureLevel.LEVEL_1;
     private SessionClaim claim;
     private Session session;
     private UUID firstId;
@@ -60,7 +61,13 @@ class ClaimRenewalTest {
                 new OwnershipContext(WORKER, owner.control, writer, new Fencer(log)),
                 owner);
         runOwner();
-        level = FeatureLevel.LEVEL_2;
+        scheduler.runFor(Duration.ofDays(1).toMillis());
+        runOwner();
+        owner.cycle.enlist(owner, 1);
+        while (!owner.hasCommitted) {
+            scheduler.runFor(1);
+            owner.step();
+        }
     }
 
     @Test
@@ -138,14 +145,20 @@ class ClaimRenewalTest {
     private final class Owner extends Loop implements Participant {
         final ControlReader control = new ControlReader(log, CONTROL, this);
         final CommitCycle cycle = new CommitCycle(
-                new SessionManager(log, this, scheduler.getRandom(), () -> level),
+                new SessionManager(log, this, scheduler.getRandom()),
                 log.openReader(LogReader.Purpose.INPUT),
                 new WorkerSettings(
                         "app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),
                 this,
                 scheduler,
-                new CommitListener() {});
+                new CommitListener() {
+                    @Override
+                    public void onCommitPhase(CommitPhase phase, long durationMs) {
+                        hasCommitted = true;
+                    }
+                });
         boolean isReleasing;
+        boolean hasCommitted;
 
         Owner() {
             super(scheduler);

@@ -12,6 +12,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.program.Program;
 import dev.attest.runtime.Loop;
+import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedLog;
@@ -66,7 +67,12 @@ class ControlTopicTest {
     /** A barrier that preceded the first identity record would look like a lost control topic. */
     @Test
     void repairedSettingPermitsNoTaskBeforeTheIdentityIsRegistered() {
+        // The missing topic prevents the registration until the first check of the settings.
+        String output = program.getTopics().outputs().get(0);
+        cluster.deleteTopic(output);
         cluster.setUnsafeSettings(List.of("an unsafe setting"));
+        runHost();
+        cluster.createTopic(output, 1, 1 << 20);
         partition.beginOutage();
         runHost();
         assertThat(host.monitor.isStarted()).isTrue();
@@ -100,11 +106,13 @@ class ControlTopicTest {
                         new ControlRecord.Member(
                                 new WorkerId(new UUID(9, 1), new UUID(9, 2)),
                                 "",
-                                2,
+                                FeatureLevel.LATEST.getNumber(),
                                 Definition.create(program.getTopics(), program.getStores())),
                         UUID::randomUUID,
                         taskCount -> null,
-                        List::of));
+                        List::of,
+                        FeatureLevel.MINIMUM,
+                        () -> true));
 
         Host() {
             super(scheduler);

@@ -83,10 +83,6 @@ final class ModelApplication {
     private List<WorkerId> succession = List.of();
 
     ModelApplication(long seed, int taskCount, int standbyCount) {
-        this(seed, taskCount, standbyCount, FeatureLevel.fromNumber(Integer.getInteger("attest.placement.level", 2)));
-    }
-
-    ModelApplication(long seed, int taskCount, int standbyCount, FeatureLevel level) {
         this.taskCount = taskCount;
         this.standbyCount = standbyCount;
         rates = new double[taskCount];
@@ -95,9 +91,7 @@ final class ModelApplication {
         scheduler = new Scheduler(seed);
         cluster = new SimulatedCluster(scheduler);
         cluster.createTopics(TOPICS, taskCount, 1 << 20);
-        if (level != FeatureLevel.LEVEL_1) {
-            raiseFeatureLevel(level);
-        }
+        raiseFeatureLevel(FeatureLevel.LATEST);
         cluster.setListener((sessionId, records) -> records.forEach(record -> {
             if (record.topic().equals(TOPICS.getControl().topic()) && record.value() != null) {
                 observeRecord(ControlCodec.decodeValue(record.value()));

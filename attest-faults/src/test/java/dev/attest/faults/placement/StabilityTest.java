@@ -2,12 +2,10 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,8 +37,7 @@ class StabilityTest {
     @ParameterizedTest
     @MethodSource(SEEDS)
     void workerWithALongerHeartbeatIntervalKeepsItsTasks(int seed) {
-        ModelApplication application =
-                ModelApplication.start(new ModelApplication(seed, 24, 1, FeatureLevel.LEVEL_2), 3);
+        ModelApplication application = ModelApplication.start(new ModelApplication(seed, 24, 1), 3);
         application.heartbeatIntervalMs = 3_000;
         ModelWorker worker = application.startWorker();
         application.scheduler.runFor(60_000);
@@ -215,25 +212,5 @@ class StabilityTest {
 
         assertThat(application.waitUntil(() -> application.listTasks(added).size() > 1))
                 .isBetween(30_000L, 35_000L);
-    }
-
-    @ParameterizedTest
-    @MethodSource(SEEDS)
-    void targetSurvivesTheRiseOfTheFeatureLevel(int seed) {
-        ModelApplication application = new ModelApplication(seed, 24, 1, FeatureLevel.LEVEL_1);
-        IntStream.range(0, 6).forEach(index -> application.startWorker());
-        application.scheduler.runFor(20_000);
-        ModelWorker victim = application.findOrdinaryWorker();
-        List<Integer> expected = application.listTasks(victim);
-        victim.kill();
-        application.scheduler.runFor(3_000);
-        assertThat(application.placements)
-                .allMatch(placement -> placement.target().isEmpty());
-
-        application.raiseFeatureLevel(FeatureLevel.LEVEL_2);
-        ModelWorker restarted = application.startSuccessor(victim);
-
-        assertThat(application.waitUntil(() -> application.listTasks(restarted).equals(expected)))
-                .isLessThan(3_000);
     }
 }

@@ -2,7 +2,6 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +15,7 @@ class UnreachableBrokerTest {
     private static final int BROKER_COUNT = 3;
 
     private static ModelApplication startApplication(int seed, int workerCount, int standbyCount) {
-        ModelApplication application = new ModelApplication(seed, 12, standbyCount, FeatureLevel.LEVEL_2);
+        ModelApplication application = new ModelApplication(seed, 12, standbyCount);
         application.cluster.setLeaders(partition -> partition % BROKER_COUNT);
         IntStream.range(0, workerCount).forEach(index -> application.startWorker());
         application.scheduler.runFor(20_000 + application.scheduler.getRandom().nextInt(1_000));

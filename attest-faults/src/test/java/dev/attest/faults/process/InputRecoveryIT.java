@@ -107,7 +107,6 @@ class InputRecoveryIT {
                                 .withProperty("log.cleaner.backoff.ms", "100")
                                 .withProperty("log.cleaner.min.cleanable.ratio", "0.01"));
                 PaymentsJob job = createJob(cluster)) {
-            job.setProperty("max.feature.level", 1);
             ChildProcess worker = job.startWorker();
             job.sendEvents(100);
             job.checkResults();
@@ -136,15 +135,7 @@ class InputRecoveryIT {
             Awaitility.await()
                     .atMost(TIMEOUT)
                     .until(() -> job.runCommand("recover").output().contains("Compaction has removed"));
-            assertThat(job.runCommand("recover", "move-input").requireExitCode(1))
-                    .contains("needs feature level 2");
-            worker.stop();
-            job.setProperty("max.feature.level", 2);
-            job.updateConfigFile(0);
-            worker.start();
-            Awaitility.await()
-                    .atMost(TIMEOUT)
-                    .until(() -> job.runCommand("recover", "move-input").exitCode() == 0);
+            job.runCommand("recover", "move-input").requireExitCode(0);
 
             job.runCommand("recover", "resume").requireExitCode(0);
             waitForResults(

@@ -166,7 +166,7 @@ class LostTopicsTest extends LoadedFleetTestBase {
                 changed -> {});
         assertThat(control.getAgreement().getDefinition().partitioner()).isNotEqualTo(Partitioner.ANY);
         assertThat(control.getCandidateSet(control.getAgreement().getCandidateEpoch())
-                        .findUnseededPartition(0, control.getFeatureLevel()))
+                        .findUnseededPartition(0))
                 .isZero();
     }
 

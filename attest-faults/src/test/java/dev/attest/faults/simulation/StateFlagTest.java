@@ -2,18 +2,11 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.store.FeatureLevel;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** When workers set the state flag. {@link LostTopicsTest} shows its effect. */
 class StateFlagTest extends LoadedFleetTestBase {
-    private FeatureLevel maxFeatureLevel = FeatureLevel.LATEST;
-
-    @Override
-    FeatureLevel getMaxFeatureLevel() {
-        return maxFeatureLevel;
-    }
 
     @Test
     void idleWorkerRenewsTheFlag() {
@@ -26,15 +19,5 @@ class StateFlagTest extends LoadedFleetTestBase {
         runFor(TimeUnit.MINUTES.toMillis(75));
 
         assertThat(environment.cluster().isStateFlagSet()).isTrue();
-    }
-
-    /** The reset command of 0.2.0 accepts such an application, and would leave the flag set. */
-    @Test
-    void workerBelowLevel3SetsNoFlag() {
-        maxFeatureLevel = FeatureLevel.LEVEL_2;
-
-        startWorkers(1, 0, 1, 10_000);
-
-        assertThat(environment.cluster().isStateFlagSet()).isFalse();
     }
 }

@@ -55,9 +55,8 @@ class TornRepartitionTest extends LoadedFleetTestBase {
         return maxFeatureLevel;
     }
 
-    /** Only below level 3 does the stage advance, and so become due for truncation, while another task is down. */
     @ParameterizedTest
-    @CsvSource({"true, LEVEL_3", "false, LEVEL_3", "true, LEVEL_2", "false, LEVEL_2"})
+    @CsvSource({"true, LEVEL_3", "false, LEVEL_3", "true, LEVEL_4", "false, LEVEL_4"})
     void truncationWaitsForTheRepairOfATaskThatIsDown(boolean isStageAborted, FeatureLevel level) {
         maxFeatureLevel = level;
         startWorkers(1, 0, PARTITION_COUNT, 5_000);

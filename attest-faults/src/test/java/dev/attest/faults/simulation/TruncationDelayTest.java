@@ -3,20 +3,12 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.simulation.history.StateDisk;
-import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
 import org.junit.jupiter.api.Test;
 
 class TruncationDelayTest extends LoadedFleetTestBase {
     private static final long RESTART_INTERVAL_MS = 20_000;
     private static final int RESTARTS_PER_DELAY = 6;
-
-    private FeatureLevel maxLevel = FeatureLevel.LATEST;
-
-    @Override
-    FeatureLevel getMaxFeatureLevel() {
-        return maxLevel;
-    }
 
     @Override
     long getTruncationDelayMs() {
@@ -36,17 +28,6 @@ class TruncationDelayTest extends LoadedFleetTestBase {
         restartRepeatedly(RESTARTS_PER_DELAY);
         assertThat(getLogStart()).isGreaterThan(firstStart);
         assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(1);
-    }
-
-    @Test
-    void delayContinuesAcrossRestartsAtLevel1() {
-        maxLevel = FeatureLevel.LEVEL_1;
-        startWorkers(1, 0, 1, RESTART_INTERVAL_MS);
-        restartRepeatedly(RESTARTS_PER_DELAY - 1);
-        assertThat(getLogStart()).isZero();
-        restartRepeatedly(RESTARTS_PER_DELAY + 1);
-
-        assertThat(getLogStart()).as("log start at level 1").isPositive();
     }
 
     @Test

@@ -3,8 +3,10 @@ package dev.attest.store.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.process.PaymentsJob;
+import dev.attest.faults.process.PreviousRelease;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
+import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
 import dev.attest.store.StoreDefinition;
@@ -29,12 +31,13 @@ class ForgedManifestIT {
     @ParameterizedTest
     @ValueSource(ints = {2_000, 30_000})
     void copyOfVersion1ThatCallsLiveIdsExpiredProcessesNoRecord(int eventCount, @TempDir Path directory)
-            throws IOException {
+            throws IOException, InterruptedException {
         try (LocalCluster cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
                 PaymentsJob job =
                         new PaymentsJob(cluster, directory, "forged", 1, Duration.ofDays(7), Workload.DEFAULT)) {
-            job.setProperty("max.feature.level", 1);
-            ChildProcess worker = job.startWorker();
+            Path launcher = directory.resolve("attest");
+            Files.createSymbolicLink(launcher, PreviousRelease.VERSION_0_1_0.buildLauncher());
+            ChildProcess worker = job.startWorker(launcher);
             job.sendEvents(eventCount);
             job.checkResults();
             worker.stop();
@@ -47,6 +50,8 @@ class ForgedManifestIT {
             Files.write(file, new Manifest(manifest.identity(), manifest.range(), tables).encode());
 
             job.resendAllEvents();
+            Files.delete(launcher);
+            Files.createSymbolicLink(launcher, Installation.getLauncher());
             worker.start();
             job.checkResults();
             assertThat(worker.readLog()).contains("compared with the changelog, windowed set");
