@@ -26,7 +26,6 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
-import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreException;
@@ -369,8 +368,7 @@ final class ActiveTask implements Participant {
                     : null;
             Collection<ProducerRecord<byte[], byte[]>> outputs = List.of();
             if (record == null) {
-                store.setMinFormatVersion(FormatVersion.forFeatureLevel(
-                        context.ownership().control().getFeatureLevel().getNumber()));
+                store.setFeatureLevel(context.ownership().control().getFeatureLevel());
                 Execution.Staged staged = execution.drain();
                 hasUnsealedRewind = false;
                 outputs = staged.outputs();

@@ -38,11 +38,6 @@ public interface TaskStore extends AutoCloseable {
      */
     void setFeatureLevel(FeatureLevel level);
 
-    /** Sets the lowest feature level that has {@code version}. */
-    default void setMinFormatVersion(FormatVersion version) {
-        setFeatureLevel(FeatureLevel.fromNumber(version.getNumber()));
-    }
-
     /** Returns whether lookups run at full speed. After opening, they read filters from disk until those are loaded. */
     boolean isWarm();
 
