@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -69,6 +70,9 @@ public final class SimulatedCluster {
     private final Set<Long> forgottenProducerIds = new HashSet<>();
     private final SimulatedOffsetLog offsetLog = new SimulatedOffsetLog();
     private final Set<SimulatedTransaction> foreignTransactions = new HashSet<>();
+    private final Map<String, SimulatedOffsetLog> namedOffsetLogs = new HashMap<>();
+    private final Set<String> namedStateFlags = new HashSet<>();
+    private final Map<UUID, @Nullable String> applicationIdsBySession = new HashMap<>();
     private boolean isStateFlagSet;
     private @Nullable Route stateFlagRoute;
     private long nextProducerId;
@@ -92,7 +96,37 @@ public final class SimulatedCluster {
 
     /** Returns the log as a new process sees it. */
     public SimulatedLog connect() {
-        return new SimulatedLog(this);
+        return new SimulatedLog(this, null);
+    }
+
+    /** Like {@link #connect()}, for one of several applications, each of which has its own consumer group and state flag. */
+    public SimulatedLog connect(String applicationId) {
+        return new SimulatedLog(this, applicationId);
+    }
+
+    /** Returns the mutable offsets of the consumer group of {@link #connect(String)}. */
+    public Map<TopicPartition, PublishedOffset> getGroupOffsets(String applicationId) {
+        return getOffsetLog(applicationId).getOffsets();
+    }
+
+    SimulatedOffsetLog getOffsetLog(@Nullable String applicationId) {
+        return applicationId == null
+                ? offsetLog
+                : namedOffsetLogs.computeIfAbsent(applicationId, id -> new SimulatedOffsetLog());
+    }
+
+    boolean isStateFlagSet(@Nullable String applicationId) {
+        return applicationId == null ? isStateFlagSet : namedStateFlags.contains(applicationId);
+    }
+
+    void setStateFlag(@Nullable String applicationId, boolean isSet) {
+        if (applicationId == null) {
+            isStateFlagSet = isSet;
+        } else if (isSet) {
+            namedStateFlags.add(applicationId);
+        } else {
+            namedStateFlags.remove(applicationId);
+        }
     }
 
     /** Returns a new process's connections to the other clients of this cluster. {@code executor} runs its callbacks. */
@@ -142,6 +176,9 @@ public final class SimulatedCluster {
     public void deleteTopic(String name) {
         Topic deleted = topics.remove(name);
         offsetLog.deleteOffsets(partition -> partition.topic().equals(name));
+        namedOffsetLogs
+                .values()
+                .forEach(log -> log.deleteOffsets(partition -> partition.topic().equals(name)));
         if (deleted != null) {
             deleted.partitions().forEach(SimulatedPartition::notifyDeletion);
         }
@@ -266,11 +303,16 @@ public final class SimulatedCluster {
         transactionalIds.values().forEach(id -> forgottenProducerIds.add(id.getKafkaProducerId()));
     }
 
-    Optional<UUID> findSessionId(long producerId) {
+    void registerSession(UUID sessionId, @Nullable String applicationId) {
+        applicationIdsBySession.put(sessionId, applicationId);
+    }
+
+    Optional<UUID> findSessionId(long producerId, @Nullable String applicationId) {
         return transactionalIds.values().stream()
                 .filter(id -> id.getKafkaProducerId() == producerId && !forgottenProducerIds.contains(producerId))
                 .findFirst()
-                .map(id -> SessionIds.getSessionId(id.getProducerId()));
+                .map(id -> SessionIds.getSessionId(id.getProducerId()))
+                .filter(sessionId -> Objects.equals(applicationIdsBySession.get(sessionId), applicationId));
     }
 
     public SimulatedTransactionLog getTransactionLog() {

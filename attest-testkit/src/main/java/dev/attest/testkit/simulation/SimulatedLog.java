@@ -49,6 +49,7 @@ public final class SimulatedLog implements Log {
     private record Append(ProducerRecord<byte[], byte[]> record, CompletableFuture<Long> result) {}
 
     private final SimulatedCluster cluster;
+    private final @Nullable String applicationId;
     private final SimulatedConnection connection;
     private final Map<TopicPartition, List<Append>> queuedAppends = new HashMap<>();
     private final Set<Runnable> closeActions = new LinkedHashSet<>();
@@ -58,7 +59,8 @@ public final class SimulatedLog implements Log {
     private double failFastProbability;
     private final Map<TopicPartition, OffsetRange> frozenOffsets = new HashMap<>();
 
-    SimulatedLog(SimulatedCluster cluster) {
+    SimulatedLog(SimulatedCluster cluster, @Nullable String applicationId) {
+        this.applicationId = applicationId;
         this.cluster = cluster;
         this.unsafeSettings = cluster::getUnsafeSettings;
         this.connection = new SimulatedConnection(cluster.getScheduler());
@@ -129,11 +131,13 @@ public final class SimulatedLog implements Log {
 
     @Override
     public CompletableFuture<TransactionWriter> openWriter(UUID producerId) {
+        cluster.registerSession(SessionIds.getSessionId(producerId), applicationId);
         TransactionalId id = cluster.getTransactionalId(producerId);
         return callThen(
                 id.getRoute(),
                 id::initializeProducer,
-                producer -> new SimulatedWriter(cluster, connection, id, producer, closeActions));
+                producer -> new SimulatedWriter(
+                        cluster, cluster.getOffsetLog(applicationId), connection, id, producer, closeActions));
     }
 
     @Override
@@ -229,7 +233,7 @@ public final class SimulatedLog implements Log {
     @Override
     public void publishOffsets(Map<TopicPartition, PublishedOffset> offsets) {
         connection.call(GROUP_ROUTE, DELIVERY_TIMEOUT_MS, () -> {
-            cluster.getOffsetLog().commitOffsets(offsets);
+            cluster.getOffsetLog(applicationId).commitOffsets(offsets);
             return true;
         });
     }
@@ -239,14 +243,15 @@ public final class SimulatedLog implements Log {
             List<TopicPartition> partitions) {
         return connection.call(GROUP_ROUTE, DELIVERY_TIMEOUT_MS, () -> {
             Map<TopicPartition, PublishedOffset> offsets = new LinkedHashMap<>();
-            partitions.forEach(partition -> offsets.computeIfAbsent(partition, cluster.getGroupOffsets()::get));
+            partitions.forEach(partition -> offsets.computeIfAbsent(
+                    partition, cluster.getOffsetLog(applicationId).getOffsets()::get));
             return offsets;
         });
     }
 
     @Override
     public CompletableFuture<Boolean> fetchStateFlag() {
-        return callStateFlag(cluster::isStateFlagSet);
+        return callStateFlag(() -> cluster.isStateFlagSet(applicationId));
     }
 
     @Override
@@ -261,7 +266,7 @@ public final class SimulatedLog implements Log {
 
     private CompletableFuture<Void> writeStateFlag(boolean isSet) {
         return callStateFlag(() -> {
-                    cluster.setStateFlag(isSet);
+                    cluster.setStateFlag(applicationId, isSet);
                     return true;
                 })
                 .thenAccept(reply -> {});
@@ -297,7 +302,7 @@ public final class SimulatedLog implements Log {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "transactions"),
                 DELIVERY_TIMEOUT_MS,
-                () -> cluster.findSessionId(producerId));
+                () -> cluster.findSessionId(producerId, applicationId));
     }
 
     @Override

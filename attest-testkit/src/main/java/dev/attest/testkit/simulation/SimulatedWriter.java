@@ -33,6 +33,7 @@ final class SimulatedWriter implements TransactionWriter {
     private static final long MARKER_POLL_INTERVAL_MS = 20;
 
     private final SimulatedCluster cluster;
+    private final SimulatedOffsetLog offsetLog;
     private final SimulatedConnection connection;
     private final TransactionalId id;
     private final TransactionId firstTransactionId;
@@ -45,11 +46,13 @@ final class SimulatedWriter implements TransactionWriter {
 
     SimulatedWriter(
             SimulatedCluster cluster,
+            SimulatedOffsetLog offsetLog,
             SimulatedConnection connection,
             TransactionalId id,
             TransactionId firstTransactionId,
             Set<Runnable> closeActions) {
         this.cluster = cluster;
+        this.offsetLog = offsetLog;
         this.connection = connection;
         this.id = id;
         this.firstTransactionId = firstTransactionId;
@@ -302,7 +305,7 @@ final class SimulatedWriter implements TransactionWriter {
                     SimulatedLog.GROUP_ROUTE,
                     SimulatedLog.DELIVERY_TIMEOUT_MS,
                     () -> {
-                        cluster.getOffsetLog().commitOffsets(receipts);
+                        offsetLog.commitOffsets(receipts);
                         return true;
                     },
                     this::endTransaction);
