@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.Collection;
 import dev.attest.api.Partitioner;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
@@ -42,8 +43,22 @@ public sealed interface ControlRecord {
         }
     }
 
-    /** A finding against the log. It stops every copy of the task until an operator writes its tombstone. */
-    record Halt(int partition, String reason) implements ControlRecord {}
+    /**
+     * A finding against the log. It stops every copy of the task until an operator writes its tombstone.
+     *
+     * @param reason for operators only; no decision depends on it
+     */
+record Halt(int partition, String reason, HaltCause cause, RecoveryState recovery) implements ControlRecord {
+ public Halt(int partition, String reason) { this(partition, reason, new HaltCause.Unspecified()); }
+
+ public Halt(int partition, String reason, HaltCause cause) { this(partition, reason, cause, RecoveryState.EMPTY); }
+
+ public boolean hasNote(HaltNote note) { return recovery.notes().contains(note) || (note == HaltNote.DIVERGED && cause instanceof HaltCause.LostCommits); }
+
+ public Halt withNotes(Collection<HaltNote> added) { return withRecovery(recovery.withNotes(added, List.of())); }
+
+ public Halt withRecovery(RecoveryState next) { return new Halt(partition, reason, cause, next); }
+}
 
     /**
      * A decision on one record; a task's latest one counts.

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FirstStartCheck {
     /** The start of the reason of those halts. */
-    public static final String HALT_REASON = "the changelog and the control topic were empty, but ";
+    private static final String HALT_REASON = "the changelog and the control topic were empty, but ";
 
     private static final String RECOVERY_ADVICE =
             "the topics were lost, reseed the tasks from their disks (docs/runbook.md)";
@@ -123,8 +123,7 @@ public final class FirstStartCheck {
         return IntStream.range(0, requests.size())
                 .mapToObj(partition -> control.getTask(partition).halt())
                 .filter(Objects::nonNull)
-                .map(ControlRecord.Halt::reason)
-                .filter(reason -> reason.startsWith(HALT_REASON))
+                .filter(halt -> halt.cause() instanceof HaltCause.LostTopics).map(ControlRecord.Halt::reason)
                 .findFirst()
                 .orElse(null);
     }
@@ -136,7 +135,7 @@ public final class FirstStartCheck {
         }
         IntStream.range(0, requests.size())
                 .filter(partition -> control.getTask(partition).halt() == null)
-                .forEach(partition -> reconciler.append(new ControlRecord.Halt(partition, reason)));
+                .forEach(partition -> reconciler.append(new ControlRecord.Halt(partition, reason, new HaltCause.LostTopics(), RecoveryState.EMPTY.withFormerTopicIds(Map.of()))));
         return reconciler.pollReady();
     }
 

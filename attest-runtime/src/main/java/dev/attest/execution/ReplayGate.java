@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.control.HaltCause;
 import dev.attest.api.InputMode;
 import dev.attest.changelog.LogDamageException;
 import java.util.List;
@@ -41,7 +42,7 @@ final class ReplayGate {
         }
         String difference = expectation.describeDifference();
         if (difference != null) {
-            throw new LogDamageException("the replay of topic " + replayedInput.getTopic() + " from offset "
+            throw new LogDamageException(new HaltCause.DifferingReplay(), "the replay of topic " + replayedInput.getTopic() + " from offset "
                     + expectation.startOffset() + " to " + expectation.endOffset() + " "
                     + ReplayExpectation.HALT_PHRASE + ": " + difference
                     + ". The lost commits had another window, partitioner, import or reading of the brokers' clock."

@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.control.HaltCause;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.InputGaps;
@@ -36,7 +37,7 @@ public final class InputTopicIds {
             if (position != null
                     && position.offset() > 0
                     && !progress.topicIds().containsKey(input)) {
-                throw new LogDamageException("input " + input + " was added again, but its position from before the"
+                throw new LogDamageException(new HaltCause.Unspecified(), "input " + input + " was added again, but its position from before the"
                         + " rollback has no topic ID, because an older release committed it at feature level 1. Run"
                         + " 'attest recover move-input' with --keep-offsets if the topic is the same, or with --offset if"
                         + " it was recreated, and then 'attest recover resume'");
@@ -65,7 +66,7 @@ public final class InputTopicIds {
                 checked = InputGaps.limitGaps(
                         HandoverState.NONE.replaceAttribute(checked.withPositions(positions), input), input, 0);
             } else if (position != null && position.offset() >= 0) {
-                throw new LogDamageException("input " + input + " was recreated: its ID is " + topic.id()
+                throw new LogDamageException(new HaltCause.Unspecified(), "input " + input + " was recreated: its ID is " + topic.id()
                         + ", but the committed position belongs to ID " + entry.getValue());
             }
         }

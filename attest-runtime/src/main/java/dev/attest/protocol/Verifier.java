@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.control.HaltCause;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
@@ -304,7 +305,7 @@ public final class Verifier {
 
     private void checkDiskIsNotAhead(long barrierOffset) {
         if (commitBeforeBarrier != null && commitBeforeBarrier.offset() >= barrierOffset) {
-            throw new LogDamageException(
+            throw new LogDamageException(new HaltCause.LostCommits(), 
                     "the disk is ahead of the log: it holds " + ChainCheck.describe(commitBeforeBarrier) + ", but "
                             + changelog.partition() + " ended at offset " + barrierOffset);
         }

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltNote;
+import dev.attest.control.RecoveryState;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.PublishedCommit;
 import dev.attest.store.CommitHeader;
@@ -83,10 +85,10 @@ record LostImports(DamagedLog log, TopicPartition partition) {
                 && offset <= InputProbe.getOffsets(log, partition).end()) {
             return null;
         }
-        HaltNote.StateSource logged = Objects.requireNonNullElse(
-                HaltNote.findStateSource(log, task),
-                new HaltNote.StateSource(last, log.getSource().getIdentity(task)));
-        UUID diskId = new HaltNote.StateSource(disk, identity).topicIds().get(topic);
+        RecoveryState.StateSource logged = Objects.requireNonNullElse(
+                log.findStateSource(task),
+                StateOrder.describeSource(last, log.getSource().getIdentity(task)));
+        UUID diskId = StateOrder.describeSource(disk, identity).topicIds().get(topic);
         UUID loggedId = logged.topicIds().get(topic);
         long loggedOffset = logged.offsets().getOrDefault(topic, FormerPositions.getOffset(last.progress(), topic));
         InputPosition inLog = last.progress().positions().get(topic);
@@ -141,7 +143,7 @@ record LostImports(DamagedLog log, TopicPartition partition) {
         InputPosition position = progress.positions().get(partition.topic());
         InputPosition lostPosition = findLostPosition(progress, true);
         return position != null
-                && HaltNote.listLostImports(log, partition.partition()).stream().allMatch(noted -> {
+                && log.getRecovery(partition.partition()).lostImports().stream().allMatch(noted -> {
                     if (!FormerPositions.isFormer(noted) && InputProbe.hasLostRecords(log, partition, noted)) {
                         return lostPosition != null && coversPosition(lostPosition, noted);
                     }
@@ -176,7 +178,7 @@ record LostImports(DamagedLog log, TopicPartition partition) {
     /** Returns the evidence that {@code progress} lacks imports which the task cannot read again, or null. */
     @Nullable
     String describeLoss(InputProgress progress) {
-        if (HaltNote.IMPORT_ON_DISK.isSet(log, partition.partition())) {
+        if (log.hasNote(partition.partition(), HaltNote.IMPORT_ON_DISK)) {
             return "only a disk has imports that " + partition + " has lost";
         }
         Long publishedOffset =
@@ -201,7 +203,7 @@ record LostImports(DamagedLog log, TopicPartition partition) {
                         log.getSource().getLog().fetchPublishedOffsets(List.of(partition))))
                 .findAny()
                 .orElse(null);
-        HaltNote.StateSource source = HaltNote.findStateSource(log, partition.partition());
+        RecoveryState.StateSource source = log.findStateSource(partition.partition());
         UUID topicId = log.getTopicId(partition.topic());
         if (source != null
                 && source.topicIds().getOrDefault(partition.topic(), topicId).equals(topicId)) {

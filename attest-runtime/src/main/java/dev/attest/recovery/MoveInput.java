@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltCause;
 import dev.attest.control.ControlRecord;
 import dev.attest.execution.TableFreshness;
 import dev.attest.log.InputGaps;
@@ -64,7 +65,7 @@ public final class MoveInput {
                     unknown.add(input + " (last at " + FormerPositions.formatOffset(position) + ")");
                 }
             });
-            acceptGaps(log, partition, plan, requested, policy);
+            if (log.findCause(partition) instanceof HaltCause.InputGap gap && plan.getProgress().positions().containsKey(gap.topic())) { acceptGaps(log, new TopicPartition(gap.topic(), partition), gap.kind(), plan, policy); }
             plan.commitPlan();
         }
         if (!unknown.isEmpty()) {
@@ -90,42 +91,21 @@ public final class MoveInput {
         });
     }
 
-    /** If a gap has halted the task, permits those up to the input's end, so that the records between them get results. */
-    private static void acceptGaps(
-            DamagedLog log, int partition, PositionPlan plan, Map<String, Long> requested, ResultPolicy policy) {
-        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
-        for (String topic : plan.getProgress().positions().keySet()) {
-            TopicPartition input = new TopicPartition(topic, partition);
-            if (halt != null && halt.reason().contains(InputGaps.describeGap(input))) {
-                if (!log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2)) {
-                    // A commit of format version 1 stores positions only.
-                    if (requested.containsKey(topic)) {
-                        return;
-                    }
-                    throw new IllegalStateException(
-                            "accepting the gaps in " + input
-                                    + " needs feature level 2 (see 'attest upgrade show'). At level 1, give an offset after the last gap with --partition, --topic, --offset and --skip-results");
-                }
-                if (halt.reason().contains(InputGaps.CUSTOM_TABLE_ADVICE) && !policy.maySkip()) {
-                    throw new IllegalStateException(
-                            "the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
-                }
-                boolean isIncomplete = halt.reason().contains(TableFreshness.INCOMPLETE_ADVICE);
-                if (isIncomplete && !policy.maySkip()) {
-                    throw new IllegalStateException("task " + partition + " stays halted: " + halt.reason());
-                }
-                if (isIncomplete || halt.reason().contains(TableFreshness.RELOAD_ADVICE)) {
-                    if (!policy.maySkip()) {
-                        checkNoBacklog(log, plan.getProgress(), input);
-                    }
-                    plan.setIncompleteTableAccepted(topic, policy.maySkip());
-                }
-                plan.acceptGaps(topic, InputProbe.getOffsets(log, input).end());
-            }
-        }
-    }
+    /** Permits the gaps up to the end of {@code input}, so that the records between them get results. */
+private static void acceptGaps(DamagedLog log, TopicPartition input, HaltCause.InputGap.Kind kind, PositionPlan plan, ResultPolicy policy) {
+ if (!policy.maySkip()) {
+  switch (kind) {
+   case CUSTOM_TABLE -> throw new IllegalStateException("the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
+   case INCOMPLETE_TABLE -> throw new IllegalStateException("task " + input.partition() + " stays halted: a call needs rows of " + input + ". " + TableFreshness.INCOMPLETE_ADVICE);
+   case MATERIALIZED_TABLE -> checkNoBacklog(log, plan.getProgress(), input);
+   case STREAM -> {}
+  }
+ }
+ if (kind == HaltCause.InputGap.Kind.MATERIALIZED_TABLE || kind == HaltCause.InputGap.Kind.INCOMPLETE_TABLE) { plan.setIncompleteTableAccepted(input.topic(), policy.maySkip()); }
+ plan.acceptGaps(input.topic(), InputProbe.getOffsets(log, input).end());
+}
 
-    private static @Nullable InputPosition findTarget(
+private static @Nullable InputPosition findTarget(
             DamagedLog log,
             TopicPartition input,
             InputPosition position,

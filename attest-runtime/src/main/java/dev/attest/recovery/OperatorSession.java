@@ -248,11 +248,9 @@ final class OperatorSession implements AutoCloseable {
     /** Commits the records that {@code source} passes to its argument in one transaction. The heap holds two at a time. */
     void commitRecords(Consumer<Consumer<CommitRecord>> source) {
         CommitHeader parent = chain.parent();
-        if (parent != null && HaltNote.findStateSource(log, changelog.partition()) == null) {
-            HaltNote.setStateSource(
-                    log,
-                    changelog.partition(),
-                    new HaltNote.StateSource(parent, log.getSource().getIdentity(changelog.partition())));
+        if (parent != null && log.findStateSource(changelog.partition()) == null) {
+            log.setStateSource(changelog.partition(),
+                    StateOrder.describeSource(parent, log.getSource().getIdentity(changelog.partition())));
         }
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();

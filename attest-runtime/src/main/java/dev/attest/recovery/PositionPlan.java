@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltNote;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.TableLoad;
@@ -39,11 +40,11 @@ final class PositionPlan {
         this.last = last;
         this.policy = policy;
         progress = FormerPositions.getProgress(log, partition, last);
-        hasDiverged = HaltNote.DIVERGED.isSet(log, partition)
+        hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                 || LostCommits.hasLostReceipt(log, partition);
-        isUncertain = hasDiverged || HaltNote.UNVERIFIED.isSet(log, partition);
-        wasMoved = HaltNote.MOVED.isSet(log, partition);
+        isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
+        wasMoved = log.hasNote(partition, HaltNote.MOVED);
     }
 
     InputProgress getProgress() {
@@ -567,7 +568,7 @@ final class PositionPlan {
     void commitPlan() {
         // The note comes first: after the commit, a repeated command would compare offsets of two histories.
         Runnable preparation =
-                () -> HaltNote.updateNotes(log, partition, isMoved ? Set.of(HaltNote.MOVED) : Set.of(), Set.of());
+                () -> log.updateNotes(partition, isMoved ? Set.of(HaltNote.MOVED) : Set.of(), Set.of());
         Rewind planned = rewind;
         if (planned == null) {
             MoveInput.commitProgress(log, partition, last, progress, preparation);

@@ -1,5 +1,8 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
+import dev.attest.control.RecoveryState;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
@@ -28,7 +31,7 @@ import org.apache.kafka.common.TopicPartition;
  * repin can be repeated.
  */
 public final class Repin {
-    static final String MIRRORED_REASON = "the changelog was recreated with copies of its records";
+    private static final String MIRRORED_REASON = "the changelog was recreated with copies of its records";
 
     private Repin() {}
 
@@ -187,11 +190,13 @@ public final class Repin {
         CommitHeader last = log.findLastCommit(partition);
         InputProgress progress = FormerPositions.markPositions(
                 log, last == null ? InputProgress.INITIAL : last.progress(), formerIds::get, isSameCluster);
-        String reason = null;
+        String reason;
+HaltCause cause = new HaltCause.Unspecified();
         boolean isRecreated = formerIds.containsKey(changelog)
                 ? !log.getTopicId(changelog).equals(formerIds.get(changelog))
                 : last != null && isMirrored(log, partition, last);
         if (isRecreated || isHaltedAsMirror(log, partition)) {
+cause = last == null ? new HaltCause.BrokenChain() : new HaltCause.MirroredChangelog();
             reason = (last == null ? "the changelog was recreated" : MIRRORED_REASON)
                     + ". Reseed the task from a disk, then resume it";
         } else if (progress.positions().values().stream().anyMatch(FormerPositions::isUndecided)) {
@@ -212,8 +217,8 @@ public final class Repin {
             return;
         }
         // The task has not run since an earlier repin's halt, so its disks still have the IDs of that one.
-        var ids = FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
-                .orElse(formerIds);
+        var ids = log.getRecovery(partition).formerTopicIds()
+                .orElse(new TreeMap<>(formerIds));
         Set<HaltNote> notes = isRecreated
                 ? EnumSet.of(HaltNote.DIVERGED, HaltNote.IMPORT_ON_DISK)
                 : EnumSet.of(
@@ -223,12 +228,11 @@ public final class Repin {
                         HaltNote.IMPORT_ON_DISK,
                         HaltNote.UNORDERED);
         notes.addAll(EnumSet.of(HaltNote.REPLACED, HaltNote.OTHER_OUTPUT, HaltNote.IMPORTS_RESET));
-        notes.removeIf(note -> !note.isSet(log, partition));
-        ControlRecord halt = new ControlRecord.Halt(
-                partition,
-                FormerTopicIds.appendIds(reason, ids)
-                        + HaltNote.formatNotes(notes)
-                        + HaltNote.formatRetainedValues(log, partition, isRecreated));
+        notes.removeIf(note -> !log.hasNote(partition, note));
+        RecoveryState earlier = log.getRecovery(partition);
+// The state source ends with its changelog.
+var state = new RecoveryState(List.copyOf(notes), earlier.stateSource().filter(source -> !isRecreated), Optional.empty(), earlier.lostImports(), Optional.of(ids));
+ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.applyChange(
                 "halt task " + partition + ": " + reason,
                 () -> log.readBack(log.getControlWriter().append(halt)));
@@ -280,13 +284,12 @@ public final class Repin {
     }
 
     private static boolean isHaltedAsMirror(DamagedLog log, int partition) {
-        return hasMirrorHalt(log, partition) && !HaltNote.RESEEDED.isSet(log, partition);
+        return hasMirrorHalt(log, partition) && !log.hasNote(partition, HaltNote.RESEEDED);
     }
 
     /** Returns whether a repin has found mirrored commits, even if a reseed has followed. */
     static boolean hasMirrorHalt(DamagedLog log, int partition) {
-        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
-        return halt != null && halt.reason().startsWith(MIRRORED_REASON);
+        return log.findCause(partition) instanceof HaltCause.MirroredChangelog;
     }
 
     /** A mirrored commit names offsets of the former changelog, at which an owner would truncate this one. */

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltNote;
 import dev.attest.store.CommitHeader;
 
 /**
@@ -10,19 +11,19 @@ final class ReplacementCheck {
     private ReplacementCheck() {}
 
     static void requireExactResume(DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
-        if (policy.mayRepeat() || !HaltNote.REPLACED.isSet(log, partition)) {
+        if (policy.mayRepeat() || !log.hasNote(partition, HaltNote.REPLACED)) {
             return;
         }
         String prefix = "task " + partition + " stays halted: an application that has replaced it ";
         String remedy = ". Pass --results-match if it has written no later result, or --repeat-results";
-        if (HaltNote.IMPORTS_RESET.isSet(log, partition)) {
+        if (log.hasNote(partition, HaltNote.IMPORTS_RESET)) {
             throw new IllegalStateException(prefix + "had imports that this one lacks, and 'attest reset' has deleted"
                     + " them. Pass --repeat-results, and import the rows again");
         }
-        if (HaltNote.OTHER_OUTPUT.isSet(log, partition) && !policy.isMatchConfirmed()) {
+        if (log.hasNote(partition, HaltNote.OTHER_OUTPUT) && !policy.isMatchConfirmed()) {
             throw new IllegalStateException(prefix + "had another output" + remedy);
         }
-        if (HaltNote.MOVED.isSet(log, partition)) {
+        if (log.hasNote(partition, HaltNote.MOVED)) {
             if (!policy.isMatchConfirmed()) {
                 throw new IllegalStateException(
                         prefix + "can have written results since the move of the input" + remedy);

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltCause;
 import dev.attest.control.ControlRecord;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
@@ -135,8 +136,7 @@ final class ReplayPlanner {
 
     /** Returns the input whose replay has halted the task, or null. */
     static @Nullable String findFailedInput(DamagedLog log, int partition, InputProgress progress) {
-        ControlRecord.Halt halt = log.getControl().getTask(partition).halt();
-        if (halt == null || !halt.reason().contains(ReplayExpectation.HALT_PHRASE)) {
+        if (!(log.findCause(partition) instanceof HaltCause.DifferingReplay)) {
             return null;
         }
         for (String topic : progress.positions().keySet()) {

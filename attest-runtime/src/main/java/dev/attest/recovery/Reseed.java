@@ -1,5 +1,9 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
+import java.util.Optional;
+import dev.attest.control.RecoveryState;
 import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
@@ -64,7 +68,7 @@ public final class Reseed {
                 continue;
             }
             String reason = "a disk has the task's state from another changelog. Reseed the task, then resume it";
-            ControlRecord halt = new ControlRecord.Halt(partition, FormerTopicIds.appendIds(reason, Map.of()));
+            ControlRecord halt = new ControlRecord.Halt(partition, reason, new HaltCause.LostTopics(), RecoveryState.EMPTY.withFormerTopicIds(Map.of()));
             log.applyChange(
                     "halt task " + partition + ": " + reason,
                     () -> log.readBack(log.getControlWriter().append(halt)));
@@ -90,7 +94,7 @@ public final class Reseed {
         CommitHeader last = log.findLastCommit(partition);
         if (verdict.kind() == Verdict.Kind.HALT
                 && (last == null || content.commit().header().sequence() > last.sequence())) {
-            var halt = new ControlRecord.Halt(partition, verdict.reason());
+            var halt = new ControlRecord.Halt(partition, verdict.reason(), new HaltCause.LostCommits());
             log.applyChange(
                     "halt task " + partition + ": " + halt.reason(),
                     () -> log.readBack(log.getControlWriter().append(halt)));
@@ -120,11 +124,10 @@ public final class Reseed {
     /** A command that ended between its commit and its note can have left a disk that the log no longer continues. */
     private static void completeInterruptedReseed(DamagedLog log, int partition) {
         CommitHeader last = Repin.needsReseed(log, partition) ? log.findFinalCommit(partition) : null;
-        if (last != null && HaltNote.isReseedStart(log, partition, last.rebuildStart())) {
+        if (last != null && log.getRecovery(partition).reseedStart().equals(Optional.of(last.rebuildStart()))) {
             log.applyChange(
                     "complete the interrupted reseed of task " + partition,
-                    () -> HaltNote.updateNotes(
-                            log, partition, Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED), Set.of()));
+                    () -> log.updateNotes(partition, Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED), Set.of()));
         }
     }
 
@@ -153,9 +156,9 @@ public final class Reseed {
                         new AddedInputIds(log, partition, newest)::findPinnedId,
                         content.identity().equals(log.getSource().getIdentity(partition)))
                 : markPositions(log, partition, content.identity(), newest.progress());
-        HaltNote.StateSource noted = HaltNote.findStateSource(log, partition);
-        HaltNote.StateSource source =
-                isAtLastCommit && noted != null ? noted : new HaltNote.StateSource(newest, content.identity());
+        RecoveryState.StateSource noted = log.findStateSource(partition);
+        RecoveryState.StateSource source =
+                isAtLastCommit && noted != null ? noted : StateOrder.describeSource(newest, content.identity());
         boolean hasLoggedState = isAtLastCommit
                 || (last != null
                         && noted != null
@@ -208,9 +211,7 @@ public final class Reseed {
                                     "the changelog of task " + partition + " has changed; run the command again");
                         }
                         // The note precedes the commit, so that an interruption cannot leave the new state unchecked.
-                        HaltNote.updateNotes(
-                                log,
-                                partition,
+                        log.updateNotes(partition,
                                 Set.of(isMirror || !hasLoggedState ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
                                 last != null
                                                 && progress.positions()
@@ -218,17 +219,14 @@ public final class Reseed {
                                         ? Set.of()
                                         : Set.of(HaltNote.MOVED));
                         if (Repin.needsReseed(log, partition)) {
-                            HaltNote.setReseedStart(
-                                    log, partition, session.createChain(newest).getNextPosition());
+                            log.updateRecovery(partition, state -> state.withReseedStart(session.createChain(newest).getNextPosition()));
                         }
-                        HaltNote.setStateSource(log, partition, source);
+                        log.setStateSource(partition, source);
                         commitState(session, store, newest, progress);
                         if (!mayNeedRewind) {
                             session.deleteEarlierRecords();
                         }
-                        HaltNote.updateNotes(
-                                log,
-                                partition,
+                        log.updateNotes(partition,
                                 mayNeedRewind
                                         ? Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED)
                                         : Set.of(HaltNote.RESEEDED),
@@ -269,7 +267,7 @@ public final class Reseed {
             log.applyChange(
                     "note for task " + partition + " that " + input + " is not comparable with "
                             + states.describeLoggedState(),
-                    () -> HaltNote.updateNotes(log, partition, Set.of(HaltNote.UNORDERED), Set.of()));
+                    () -> log.updateNotes(partition, Set.of(HaltNote.UNORDERED), Set.of()));
             return false;
         }
         String newer = states != null && order == StateOrder.Order.EARLIER
@@ -318,7 +316,7 @@ public final class Reseed {
 
     /** Returns the ID of each topic when the task last ran, or null for one that is unknown. */
     static Function<String, @Nullable UUID> getIdsBeforeHalt(DamagedLog log, int partition) {
-        return FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
+        return log.getRecovery(partition).formerTopicIds()
                 .<Function<String, @Nullable UUID>>map(ids -> ids::get)
                 .orElse(log::getTopicId);
     }

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltNote;
 import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
 import java.util.List;
@@ -24,7 +25,7 @@ public final class Resume {
         partitions.forEach(log::requireSchema);
         if (!policy.mayRepeat()) {
             List<Integer> unorderedTasks = partitions.stream()
-                    .filter(partition -> HaltNote.UNORDERED.isSet(log, partition))
+                    .filter(partition -> log.hasNote(partition, HaltNote.UNORDERED))
                     .toList();
             if (!unorderedTasks.isEmpty()) {
                 throw StateOrder.createRefusal(unorderedTasks);
@@ -61,8 +62,8 @@ public final class Resume {
                 log,
                 partition,
                 plan.getProgress(),
-                FormerTopicIds.parseIds(log.getControl().getTask(partition).halt())
-                        .orElse(Map.of()));
+                log.getRecovery(partition).formerTopicIds()
+                        .orElse(new TreeMap<>()));
         if (staleHandover != null) {
             throw new IllegalStateException("task " + partition + " stays halted: " + staleHandover);
         }
@@ -75,7 +76,7 @@ public final class Resume {
 
     /** A worker could not decode the mirrored commits. */
     private static void deleteMirroredCommits(DamagedLog log, int partition, CommitHeader last) {
-        if (HaltNote.UNTRUNCATED.isSet(log, partition)) {
+        if (log.hasNote(partition, HaltNote.UNTRUNCATED)) {
             TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
             log.applyChange(
                     "delete the commits before the reseed of task " + partition,

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltNote;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -44,13 +45,13 @@ public final class SetAside {
                 InputPosition lostImport = mayRepeatResults ? null : findOnlyCopyOfImport(log, inspector, partition);
                 if (!mayRepeatResults
                         && partition < log.getSource().getPartitionCount()
-                        && HaltNote.UNORDERED.isSet(log, partition)) {
+                        && log.hasNote(partition, HaltNote.UNORDERED)) {
                     unorderedTasks.add(partition);
                 } else if (lostImport != null) {
                     tasksWithLostImports.add(partition);
                     log.applyChange(
                             "note that task " + partition + " needs the imports on this disk",
-                            () -> HaltNote.addLostImport(log, partition, lostImport));
+                            () -> log.updateRecovery(partition, state -> state.withLostImport(lostImport)));
                 } else if (mayRepeatResults || isReplaceable(log, partition)) {
                     Path copy = path.resolve(Integer.toString(partition));
                     Path target = targetDirectory.resolve(copy.getFileName());
@@ -96,7 +97,7 @@ public final class SetAside {
             return Repin.listLogChanges(log).isEmpty();
         }
         // The search for the last commit could fail on the mirrored commits that a reseed has kept.
-        return HaltNote.UNTRUNCATED.isSet(log, partition)
+        return log.hasNote(partition, HaltNote.UNTRUNCATED)
                 || (!Repin.needsReseed(log, partition) && log.getSource().canRebuild(partition));
     }
 
@@ -106,7 +107,7 @@ public final class SetAside {
         if (content == null
                 || partition >= log.getSource().getPartitionCount()
                 || !content.identity().equals(log.getSource().getIdentity(partition))
-                || HaltNote.DIVERGED.isSet(log, partition)) {
+                || log.hasNote(partition, HaltNote.DIVERGED)) {
             return;
         }
         CommitHeader last = log.findLastCommit(partition);
@@ -116,7 +117,7 @@ public final class SetAside {
                 || disk.positions().keySet().stream()
                         .anyMatch(topic -> FormerPositions.getOffset(disk, topic)
                                 > FormerPositions.getOffset(last.progress(), topic))) {
-            HaltNote.updateNotes(log, partition, Set.of(HaltNote.DIVERGED), Set.of(HaltNote.MOVED));
+            log.updateNotes(partition, Set.of(HaltNote.DIVERGED), Set.of(HaltNote.MOVED));
         }
     }
 

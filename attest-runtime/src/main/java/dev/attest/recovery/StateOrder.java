@@ -1,6 +1,10 @@
 package dev.attest.recovery;
 
-import dev.attest.recovery.HaltNote.StateSource;
+import java.util.Optional;
+import java.util.SortedMap;
+import dev.attest.store.Timeline;
+import java.util.TreeMap;
+import dev.attest.control.RecoveryState.StateSource;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -52,19 +56,27 @@ final class StateOrder {
         this.log = log;
         partition = diskIdentity.partition();
         this.disk = disk;
-        diskSource = new StateSource(diskCommit, diskIdentity);
+        diskSource = describeSource(diskCommit, diskIdentity);
         hasEqualContent = last.getStateDigest() != CommitHeader.NO_DIGEST
                 && last.getStateDigest() == diskCommit.getStateDigest()
                 && last.progress().equals(disk);
         logged = FormerPositions.getProgress(log, partition, last);
         loggedSource = Objects.requireNonNullElse(
-                HaltNote.findStateSource(log, partition),
-                new StateSource(last, log.getSource().getIdentity(partition)));
+                log.findStateSource(partition),
+                describeSource(last, log.getSource().getIdentity(partition)));
         hasEqualProgress = disk.streamTimeMs() == logged.streamTimeMs()
                 && diskSource.offsets().equals(loggedSource.offsets());
     }
 
-    /** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */
+    static StateSource describeSource(CommitHeader commit, TaskIdentity identity) {
+ SortedMap<String, Long> offsets = new TreeMap<>();
+ commit.progress().positions().forEach((topic, position) -> { if (!FormerPositions.isFormer(position)) { offsets.put(topic, position.offset()); } });
+ SortedMap<String, UUID> topicIds = new TreeMap<>(commit.progress().topicIds());
+ topicIds.keySet().retainAll(offsets.keySet());
+ return new StateSource(commit.sequence(), commit.hash().toString(), identity.changelogTopicId(), commit.claimOffset(), commit.rebuildStart().sequence(), offsets, topicIds, Optional.ofNullable(commit.progress().findField(Timeline.FIELD)));
+}
+
+/** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */
     static IllegalStateException createRefusal(Iterable<Integer> partitions) {
         return new IllegalStateException("nothing shows whether a disk or the log has the newer state of tasks "
                 + partitions + ", because their offsets or commits are of different topic IDs or histories. Run 'reseed"

@@ -1,9 +1,10 @@
 package dev.attest.task;
 
+import dev.attest.control.HaltCause;
 import org.jspecify.annotations.Nullable;
 
 /** Why a copy halts, and what ends the halt. */
-record Fault(Kind kind, String reason) {
+record Fault(Kind kind, String reason, HaltCause cause) {
     enum Kind {
         /** This copy found damage in the log. It publishes the finding, which then counts as {@link #PUBLISHED}. */
         LOG_DAMAGE,
@@ -15,7 +16,11 @@ record Fault(Kind kind, String reason) {
         COPY
     }
 
-    static Fault createLogDamage(@Nullable String finding) {
-        return new Fault(Kind.LOG_DAMAGE, finding + ". The local files are kept; run 'attest recover' for the options");
+    Fault(Kind kind, String reason) { this(kind, reason, new HaltCause.Unspecified()); }
+
+static Fault createLogDamage(String finding) { return createLogDamage(new HaltCause.LostCommits(), finding); }
+
+static Fault createLogDamage(HaltCause cause, @Nullable String finding) {
+        return new Fault(Kind.LOG_DAMAGE, finding + ". The local files are kept; run 'attest recover' for the options", cause);
     }
 }

@@ -25,7 +25,7 @@ final class Halt {
 
     /** Appends the record that stops every copy of the task. */
     static Request<Long> publish(int partition, Fault fault, WorkerContext context, Scheduling scheduling) {
-        ControlRecord record = new ControlRecord.Halt(partition, fault.reason());
+        ControlRecord record = new ControlRecord.Halt(partition, fault.reason(), fault.cause());
         return new Request<>(
                 "publish the halt of task " + partition,
                 scheduling,

@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.control.HaltCause;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.commit.Session;
@@ -184,10 +185,10 @@ public final class Task {
         } catch (ProcessingException e) {
             next = handleProcessingFailure(e, host);
         } catch (LogDamageException e) {
-            next = leavePhase(Fault.createLogDamage(e.getMessage()), host);
+            next = leavePhase(Fault.createLogDamage(e.getHaltCause(), e.getMessage()), host);
         } catch (PositionLostException e) {
             boolean isConfirmed = lostPositions.confirmFinding(copy.getLastCommit());
-            next = leavePhase(isConfirmed ? Fault.createLogDamage(e.getMessage()) : null, host);
+            next = leavePhase(isConfirmed ? Fault.createLogDamage(new HaltCause.Unspecified(), e.getMessage()) : null, host);
         } catch (LogException e) {
             next = leavePhase(new Fault(Fault.Kind.COPY, String.valueOf(e.getMessage())), host);
         }

@@ -29,7 +29,7 @@ class ControlCodecTest {
             new ControlRecord.Claim(7, new UUID(5, 6), new UUID(7, 8), WORKER, 300),
             new ControlRecord.Placement(2047, WORKER, List.of(WORKER), List.of(5L, 1L << 40)),
             new ControlRecord.Placement(0, null, List.of(), List.of()),
-            new ControlRecord.Halt(3, "the disk is ahead of the log"),
+            new ControlRecord.Halt(3, "the disk is ahead of the log", new HaltCause.LostCommits()),
             new ControlRecord.LeaderHeartbeatRecord(new byte[] {1, 2, 3}),
             new ControlRecord.Identity(
                     "cluster",

@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import dev.attest.control.HaltNote;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.ControlRecord;
@@ -9,7 +10,6 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
-import dev.attest.recovery.HaltNote;
 import dev.attest.runtime.BlockingScheduling;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -90,10 +90,7 @@ public final class ApplicationFence {
         waitForAll(
                 "an append to " + topics.getControl(),
                 IntStream.range(0, taskCount)
-                        .mapToObj(partition -> HaltNote.addNotes(
-                                Objects.requireNonNullElse(
-                                        control.getTask(partition).halt(), new ControlRecord.Halt(partition, reason)),
-                                notes))
+                        .mapToObj(partition -> Objects.requireNonNullElse(control.getTask(partition).halt(), new ControlRecord.Halt(partition, reason)).withNotes(notes))
                         .filter(halt ->
                                 !halt.equals(control.getTask(halt.partition()).halt()))
                         .map(writer::append));

@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import dev.attest.control.HaltNote;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.control.ControlRecord;
@@ -8,7 +9,6 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
-import dev.attest.recovery.HaltNote;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -92,7 +92,7 @@ public final class ResetNotes {
             ControlWriter writer = new ControlWriter(writingLog, topics.getControl());
             ApplicationFence.waitForAll(
                     "an append to " + topics.getControl(),
-                    halts.stream().map(halt -> writer.append(HaltNote.addNotes(halt, notes))));
+                    halts.stream().map(halt -> writer.append(halt.withNotes(notes))));
         }
     }
 
@@ -101,7 +101,7 @@ public final class ResetNotes {
                 .boxed()
                 .flatMap(task ->
                         Stream.ofNullable(metadata.control().getTask(task).halt()))
-                .filter(note::isSet)
+                .filter(halt -> halt.hasNote(note))
                 .toList();
     }
 

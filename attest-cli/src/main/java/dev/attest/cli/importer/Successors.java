@@ -11,7 +11,7 @@ import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
-import dev.attest.recovery.HaltNote;
+import dev.attest.control.HaltNote;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.control.ControlCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord;
@@ -93,7 +94,13 @@ abstract class RecoveryTestBase extends LoadedFleetTestBase {
         assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
     }
 
-    static void resumeTask(DamagedLog log) {
+    ControlRecord.Halt readPublishedHalt() {
+ return environment.getPartition(environment.getTopics().getControl().topic(), 0).readCommitted(0).stream()
+   .filter(record -> record.value() != null).map(record -> ControlCodec.decodeValue(record.value()))
+   .filter(ControlRecord.Halt.class::isInstance).map(ControlRecord.Halt.class::cast).reduce((earlier, later) -> later).orElseThrow();
+}
+
+static void resumeTask(DamagedLog log) {
         Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT);
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.control.HaltNote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -664,9 +665,8 @@ class ResultAlignmentTest extends RecoveryTestBase {
     @Test
     void reseedThatEndsAfterItsCommitIsCompletedWithoutTheDisk() {
         mirrorAndReseed(machine.getDisk(), 100, 100, 100);
-        var append = new ControlWriter(
-                        environment.cluster().connect(), environment.getTopics().getControl())
-                .append(new ControlRecord.Halt(0, readLastHaltReason().replace(" [reseeded]", "")));
+        ControlRecord.Halt halt = readPublishedHalt();
+var append = new ControlWriter(environment.cluster().connect(), environment.getTopics().getControl()).append(halt.withRecovery(halt.recovery().withNotes(List.of(), List.of(HaltNote.RESEEDED))));
         assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
         Consumer<DamagedLog> move = moveInput(readTopic(OUTPUT).size());
         assertThatThrownBy(() -> runAction(move)).hasMessageContaining("Reseed it first");

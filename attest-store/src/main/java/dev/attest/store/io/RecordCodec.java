@@ -1,5 +1,6 @@
 package dev.attest.store.io;
 
+import java.util.stream.Collectors;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
 import java.lang.invoke.MethodType;
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
 /**
  * Encodes a Java record, whose declaration is the schema: its length, and then its components in order. A reader skips
  * components that a later release has appended. Integers are zigzag varints, an enum constant is its name, and a string, a
- * {@link List}, a {@link SortedMap} or an {@link Optional} follows its size. No component may be null.
+ * {@link List}, a {@link SortedMap} or an {@link Optional} follows its size. A value of a sealed type follows the simple
+ * name of its record. No component may be null.
  */
 public final class RecordCodec<T extends Record> {
     private record Codec(BiConsumer<ByteWriter, Object> writer, Function<ByteReader, Object> reader) {}
@@ -82,7 +84,9 @@ public final class RecordCodec<T extends Record> {
             return createEnumCodec(declared);
         } else if (type instanceof Class<?> declared && declared.isRecord()) {
             return createRecordCodec(declared);
-        } else if (type instanceof ParameterizedType generic) {
+        } else if (type instanceof Class<?> declared && declared.isSealed()) {
+ return createSealedCodec(declared);
+} else if (type instanceof ParameterizedType generic) {
             Codec first = createCodec(generic.getActualTypeArguments()[0]);
             if (generic.getRawType().equals(List.class)) {
                 return createListCodec(first, value -> (List<?>) value, list -> list);
@@ -109,7 +113,17 @@ public final class RecordCodec<T extends Record> {
         });
     }
 
-    private static Codec createListCodec(
+    private static Codec createSealedCodec(Class<?> type) {
+ Map<String, Codec> codecs = Stream.of(type.getPermittedSubclasses()).collect(Collectors.toMap(Class::getSimpleName, RecordCodec::createCodec));
+ Function<String, Codec> selector = name -> Optional.ofNullable(codecs.get(name)).orElseThrow(() -> new UnsupportedFormatException(type.getSimpleName() + " has no subtype " + name + " in this release"));
+ return new Codec((output, value) -> {
+   String name = value.getClass().getSimpleName();
+   output.writeString(name);
+   selector.apply(name).writer().accept(output, value);
+ }, input -> selector.apply(input.readString()).reader().apply(input));
+}
+
+private static Codec createListCodec(
             Codec element, Function<Object, Collection<?>> toElements, Function<List<Object>, Object> fromElements) {
         return new Codec(
                 (output, value) -> {

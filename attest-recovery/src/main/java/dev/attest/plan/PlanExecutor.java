@@ -1,0 +1,50 @@
+package dev.attest.plan;
+
+import java.util.function.Consumer;
+import java.util.Set;
+/**
+ * Observes, plans, fences, observes again and applies.
+ *
+ * @param acceptedHashes the {@linkplain Plan#computeHash hashes} of the plans whose losses the operator accepts
+ */
+public record PlanExecutor(Set<String> acceptedHashes, Consumer<String> printer) {
+    /** A fence can complete a commit or repair a torn one, which changes the plan once each. */
+    private static final int MAX_FENCE_COUNT = 4;
+
+    /**
+     * Applies the first plan that a fence leaves unchanged, and returns it. Blocks.
+     *
+     * @throws AcceptanceRequiredException before any step, if that plan has a loss that is not accepted
+     * @throws RefusalException if there is no plan, or after the steps of a plan with refusals
+     */
+    public Plan executePlan(Planner planner) {
+        Plan plan = planner.createPlan();
+        for (int fenceCount = 0; fenceCount < MAX_FENCE_COUNT; fenceCount++) {
+            if (!planner.isFenceHarmless()) { requireAcceptance(plan); }
+            String hash = plan.computeHash();
+            if (planner.fenceWriters()) { plan = planner.createPlan(); }
+            if (plan.computeHash().equals(hash)) {
+                requireAcceptance(plan);
+                applySteps(plan);
+                return plan;
+            }
+        }
+        throw new RefusalException("the plan has changed after each of " + MAX_FENCE_COUNT + " fences. Stop any other command of this application, and run this one again");
+    }
+
+    private void requireAcceptance(Plan plan) {
+        if (plan.needsAcceptance() && !acceptedHashes.contains(plan.computeHash())) {
+            plan.steps().forEach(step -> printer.accept("Would " + step.description()));
+            throw new AcceptanceRequiredException(plan);
+        }
+    }
+
+    private void applySteps(Plan plan) {
+        plan.losses().forEach(loss -> printer.accept("Accepted: " + loss));
+        for (Plan.Step step : plan.steps()) {
+            step.change().run();
+            printer.accept("Done: " + step.description());
+        }
+        if (!plan.refusals().isEmpty()) { throw new RefusalException(String.join("\n", plan.refusals())); }
+    }
+}
