@@ -96,7 +96,7 @@ private static void acceptGaps(DamagedLog log, TopicPartition input, HaltCause.I
  if (!policy.maySkip()) {
   switch (kind) {
    case CUSTOM_TABLE -> throw new IllegalStateException("the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
-   case INCOMPLETE_TABLE -> throw new IllegalStateException("task " + input.partition() + " stays halted: a call needs rows of " + input + ". " + TableFreshness.INCOMPLETE_ADVICE);
+   case INCOMPLETE_TABLE -> throw new IllegalStateException("task " + input.partition() + " stays halted: " + Objects.requireNonNull(log.getControl().getTask(input.partition()).halt()).reason());
    case MATERIALIZED_TABLE -> checkNoBacklog(log, plan.getProgress(), input);
    case STREAM -> {}
   }
