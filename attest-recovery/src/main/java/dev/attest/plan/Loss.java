@@ -1,9 +1,10 @@
 package dev.attest.plan;
 
-import java.util.stream.Collectors;
 import dev.attest.control.InputRange;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+
 /**
  * One way in which the outcome of a plan differs, or can differ, from exactly one right result for each input.
  *
@@ -31,7 +32,11 @@ public record Loss(Kind kind, int task, List<InputRange> inputs, String descript
 
     @Override
     public String toString() {
-        return (task == ALL_TASKS ? "Every task" : "Task " + task) + ", " + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ')
-                + (inputs.isEmpty() ? "" : inputs.stream().map(InputRange::toString).collect(Collectors.joining(", ", " for ", ""))) + ": " + description;
+        return (task == ALL_TASKS ? "Every task" : "Task " + task) + ", "
+                + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ')
+                + (inputs.isEmpty()
+                        ? ""
+                        : inputs.stream().map(InputRange::toString).collect(Collectors.joining(", ", " for ", "")))
+                + ": " + description;
     }
 }

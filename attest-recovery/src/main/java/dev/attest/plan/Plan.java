@@ -1,14 +1,14 @@
 package dev.attest.plan;
 
+import dev.attest.store.io.RecordCodec;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.attest.store.io.RecordCodec;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.commons.codec.digest.DigestUtils;
-import java.util.HexFormat;
 
 /**
  * What a command would change, and what that loses or repeats.
@@ -17,7 +17,12 @@ import java.util.HexFormat;
  * @param unacceptedLosses those {@code losses} that no option of the command accepts
  * @param refusals why the steps leave a part of the request undone
  */
-public record Plan(SortedMap<String, String> observations, List<Step> steps, List<Loss> losses, List<Loss> unacceptedLosses, List<String> refusals) {
+public record Plan(
+        SortedMap<String, String> observations,
+        List<Step> steps,
+        List<Loss> losses,
+        List<Loss> unacceptedLosses,
+        List<String> refusals) {
     private static final int HASH_BYTES = 8;
     private static final RecordCodec<HashInput> HASH_CODEC = new RecordCodec<>(HashInput.class);
 
@@ -28,12 +33,17 @@ public record Plan(SortedMap<String, String> observations, List<Step> steps, Lis
 
     /** Returns the hash of the observations and the losses, by which an operator accepts this plan and no other. */
     public String computeHash() {
-        return HexFormat.of().formatHex(DigestUtils.sha256(HASH_CODEC.encode(new HashInput(observations, losses))), 0, HASH_BYTES);
+        return HexFormat.of()
+                .formatHex(DigestUtils.sha256(HASH_CODEC.encode(new HashInput(observations, losses))), 0, HASH_BYTES);
     }
 
-    public boolean needsAcceptance() { return !unacceptedLosses.isEmpty(); }
+    public boolean needsAcceptance() {
+        return !unacceptedLosses.isEmpty();
+    }
 
-    public boolean isEmpty() { return steps.isEmpty() && losses.isEmpty() && refusals.isEmpty(); }
+    public boolean isEmpty() {
+        return steps.isEmpty() && losses.isEmpty() && refusals.isEmpty();
+    }
 
     public List<String> formatLines() {
         List<String> lines = new ArrayList<>();
@@ -55,20 +65,33 @@ public record Plan(SortedMap<String, String> observations, List<Step> steps, Lis
         private final List<String> refusals = new ArrayList<>();
 
         /** The text of {@code value} must depend on no clock and no growing end offset. */
-        public void addObservation(String name, Object value) { observations.put(name, value.toString()); }
+        public void addObservation(String name, Object value) {
+            observations.put(name, value.toString());
+        }
 
-        public void addStep(String description, Runnable change) { steps.add(new Step(description, change)); }
+        public void addStep(String description, Runnable change) {
+            steps.add(new Step(description, change));
+        }
 
         /** {@code isAccepted} states that an option of the command accepts {@code loss}, which is printed nevertheless. */
         public void addLoss(Loss loss, boolean isAccepted) {
             losses.add(loss);
-            if (!isAccepted) { unacceptedLosses.add(loss); }
+            if (!isAccepted) {
+                unacceptedLosses.add(loss);
+            }
         }
 
-        public void addRefusal(String reason) { refusals.add(reason); }
+        public void addRefusal(String reason) {
+            refusals.add(reason);
+        }
 
         public Plan build() {
-            return new Plan(new TreeMap<>(observations), List.copyOf(steps), List.copyOf(losses), List.copyOf(unacceptedLosses), List.copyOf(refusals));
+            return new Plan(
+                    new TreeMap<>(observations),
+                    List.copyOf(steps),
+                    List.copyOf(losses),
+                    List.copyOf(unacceptedLosses),
+                    List.copyOf(refusals));
         }
     }
 }

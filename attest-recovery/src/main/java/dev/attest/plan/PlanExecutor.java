@@ -1,7 +1,8 @@
 package dev.attest.plan;
 
-import java.util.function.Consumer;
 import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * Observes, plans, fences, observes again and applies.
  *
@@ -20,16 +21,21 @@ public record PlanExecutor(Set<String> acceptedHashes, Consumer<String> printer)
     public Plan executePlan(Planner planner) {
         Plan plan = planner.createPlan();
         for (int fenceCount = 0; fenceCount < MAX_FENCE_COUNT; fenceCount++) {
-            if (!planner.isFenceHarmless()) { requireAcceptance(plan); }
+            if (!planner.isFenceHarmless()) {
+                requireAcceptance(plan);
+            }
             String hash = plan.computeHash();
-            if (planner.fenceWriters()) { plan = planner.createPlan(); }
+            if (planner.fenceWriters()) {
+                plan = planner.createPlan();
+            }
             if (plan.computeHash().equals(hash)) {
                 requireAcceptance(plan);
                 applySteps(plan);
                 return plan;
             }
         }
-        throw new RefusalException("the plan has changed after each of " + MAX_FENCE_COUNT + " fences. Stop any other command of this application, and run this one again");
+        throw new RefusalException("the plan has changed after each of " + MAX_FENCE_COUNT
+                + " fences. Stop any other command of this application, and run this one again");
     }
 
     private void requireAcceptance(Plan plan) {
@@ -45,6 +51,8 @@ public record PlanExecutor(Set<String> acceptedHashes, Consumer<String> printer)
             step.change().run();
             printer.accept("Done: " + step.description());
         }
-        if (!plan.refusals().isEmpty()) { throw new RefusalException(String.join("\n", plan.refusals())); }
+        if (!plan.refusals().isEmpty()) {
+            throw new RefusalException(String.join("\n", plan.refusals()));
+        }
     }
 }

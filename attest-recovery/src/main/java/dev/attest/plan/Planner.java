@@ -13,5 +13,7 @@ public interface Planner {
     boolean fenceWriters();
 
     /** Returns whether the fence stops no running task, so that it may precede the acceptance and make the printed hash final. */
-    default boolean isFenceHarmless() { return false; }
+    default boolean isFenceHarmless() {
+        return false;
+    }
 }

@@ -1,6 +1,5 @@
 package dev.attest.changelog;
 
-import dev.attest.control.HaltCause;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
@@ -27,7 +26,7 @@ public final class ChainCheck {
         if (last != null && !isAnchored) {
             if (point.offset() != last.offset()
                     || !header.hash().equals(last.header().hash())) {
-                throw new LogDamageException(new HaltCause.LostCommits(), "the disk holds " + describe(last) + ", but " + partition + " has "
+                throw new LogDamageException("the disk holds " + describe(last) + ", but " + partition + " has "
                         + describe(point) + " instead");
             }
             isAnchored = true;
@@ -51,7 +50,8 @@ public final class ChainCheck {
     /** Throws unless the log had the copy's last commit. Call it once the reader has passed that commit's offset. */
     public void checkAnchored() {
         if (last != null && !isAnchored) {
-            throw new LogDamageException(new HaltCause.LostCommits(), "the disk holds " + describe(last) + ", but " + partition + " has no commit there");
+            throw new LogDamageException(
+                    "the disk holds " + describe(last) + ", but " + partition + " has no commit there");
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.attest.control;
 
-import dev.attest.store.io.RecordCodec;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.CandidateUpdate;
 import dev.attest.control.ControlRecord.Claim;
@@ -26,6 +25,7 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.io.RecordCodec;
 import dev.attest.store.io.TaggedFields;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -87,11 +87,11 @@ public final class ControlCodec {
             "(v\\d+|claim|placement|halt|decision|dead-letter|level|member|endpoint|partitioner|candidates|definition|identity)/.*|beacon|level-hold");
 
     private static final TaggedFields.Tag HALT_DETAILS = TaggedFields.Tag.createOptional(1);
-private static final RecordCodec<HaltDetails> HALT_CODEC = new RecordCodec<>(HaltDetails.class);
+    private static final RecordCodec<HaltDetails> HALT_CODEC = new RecordCodec<>(HaltDetails.class);
 
-private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
+    private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
 
-private ControlCodec() {}
+    private ControlCodec() {}
 
     /** Returns whether no release can have written {@code value}, and {@code key} replaces no control record. */
     static boolean isForeignRecord(String key, byte[] value) {
@@ -170,9 +170,11 @@ private ControlCodec() {}
             }
         } else if (record instanceof Halt halt) {
             writer.writeLong(HALT).writeLong(halt.partition()).writeString(halt.reason());
-if (!halt.equals(new Halt(halt.partition(), halt.reason()))) {
- writer.writeTagged(HALT_DETAILS, field -> field.writeBytes(HALT_CODEC.encode(new HaltDetails(halt.cause(), halt.recovery()))));
-}
+            if (!halt.equals(new Halt(halt.partition(), halt.reason()))) {
+                writer.writeTagged(
+                        HALT_DETAILS,
+                        field -> field.writeBytes(HALT_CODEC.encode(new HaltDetails(halt.cause(), halt.recovery()))));
+            }
         } else if (record instanceof RecordDecision decision) {
             writer.writeLong(RECORD_DECISION)
                     .writeString(decision.record().source())
@@ -376,9 +378,11 @@ if (!halt.equals(new Halt(halt.partition(), halt.reason()))) {
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };
         reader.checkEnd();
-if (record instanceof Halt halt) {
- return reader.readTagged(HALT_DETAILS, field -> HALT_CODEC.decode(field.readBytes())).map(details -> new Halt(halt.partition(), halt.reason(), details.cause(), details.recovery())).orElseGet(() -> TextHalts.parseHalt(halt.partition(), halt.reason()));
-}
+        if (record instanceof Halt halt) {
+            return reader.readTagged(HALT_DETAILS, field -> HALT_CODEC.decode(field.readBytes()))
+                    .map(details -> new Halt(halt.partition(), halt.reason(), details.cause(), details.recovery()))
+                    .orElseGet(() -> TextHalts.parseHalt(halt.partition(), halt.reason()));
+        }
         if (record instanceof RecordDecision decision) {
             return new RecordDecision(
                     decision.record(),

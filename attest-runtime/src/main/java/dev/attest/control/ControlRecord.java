@@ -1,12 +1,12 @@
 package dev.attest.control;
 
-import java.util.Collection;
 import dev.attest.api.Partitioner;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.store.CommitHash;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -48,17 +48,28 @@ public sealed interface ControlRecord {
      *
      * @param reason for operators only; no decision depends on it
      */
-record Halt(int partition, String reason, HaltCause cause, RecoveryState recovery) implements ControlRecord {
- public Halt(int partition, String reason) { this(partition, reason, new HaltCause.Unspecified()); }
+    record Halt(int partition, String reason, HaltCause cause, RecoveryState recovery) implements ControlRecord {
+        public Halt(int partition, String reason) {
+            this(partition, reason, new HaltCause.Unspecified());
+        }
 
- public Halt(int partition, String reason, HaltCause cause) { this(partition, reason, cause, RecoveryState.EMPTY); }
+        public Halt(int partition, String reason, HaltCause cause) {
+            this(partition, reason, cause, RecoveryState.EMPTY);
+        }
 
- public boolean hasNote(HaltNote note) { return recovery.notes().contains(note) || (note == HaltNote.DIVERGED && cause instanceof HaltCause.LostCommits); }
+        public boolean hasNote(HaltNote note) {
+            return recovery.notes().contains(note)
+                    || (note == HaltNote.DIVERGED && cause instanceof HaltCause.LostCommits);
+        }
 
- public Halt withNotes(Collection<HaltNote> added) { return withRecovery(recovery.withNotes(added, List.of())); }
+        public Halt withNotes(Collection<HaltNote> added) {
+            return withRecovery(recovery.withNotes(added, List.of()));
+        }
 
- public Halt withRecovery(RecoveryState next) { return new Halt(partition, reason, cause, next); }
-}
+        public Halt withRecovery(RecoveryState next) {
+            return new Halt(partition, reason, cause, next);
+        }
+    }
 
     /**
      * A decision on one record; a task's latest one counts.

@@ -123,7 +123,8 @@ public final class FirstStartCheck {
         return IntStream.range(0, requests.size())
                 .mapToObj(partition -> control.getTask(partition).halt())
                 .filter(Objects::nonNull)
-                .filter(halt -> halt.cause() instanceof HaltCause.LostTopics).map(ControlRecord.Halt::reason)
+                .filter(halt -> halt.cause() instanceof HaltCause.LostTopics)
+                .map(ControlRecord.Halt::reason)
                 .findFirst()
                 .orElse(null);
     }
@@ -135,7 +136,11 @@ public final class FirstStartCheck {
         }
         IntStream.range(0, requests.size())
                 .filter(partition -> control.getTask(partition).halt() == null)
-                .forEach(partition -> reconciler.append(new ControlRecord.Halt(partition, reason, new HaltCause.LostTopics(), RecoveryState.EMPTY.withFormerTopicIds(Map.of()))));
+                .forEach(partition -> reconciler.append(new ControlRecord.Halt(
+                        partition,
+                        reason,
+                        new HaltCause.LostTopics(),
+                        RecoveryState.EMPTY.withFormerTopicIds(Map.of()))));
         return reconciler.pollReady();
     }
 

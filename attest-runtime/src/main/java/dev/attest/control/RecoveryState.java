@@ -64,8 +64,9 @@ public record RecoveryState(
 
     /** Also sets {@link HaltNote#IMPORT_ON_DISK}. */
     public RecoveryState withLostImport(InputPosition position) {
-        List<InputPosition> positions =
-                Stream.concat(lostImports.stream(), Stream.of(position)).distinct().toList();
+        List<InputPosition> positions = Stream.concat(lostImports.stream(), Stream.of(position))
+                .distinct()
+                .toList();
         return new RecoveryState(notes, stateSource, reseedStart, positions, formerTopicIds)
                 .withNotes(List.of(HaltNote.IMPORT_ON_DISK), List.of());
     }

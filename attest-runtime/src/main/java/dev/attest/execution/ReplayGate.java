@@ -1,8 +1,8 @@
 package dev.attest.execution;
 
-import dev.attest.control.HaltCause;
 import dev.attest.api.InputMode;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.HaltCause;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +42,14 @@ final class ReplayGate {
         }
         String difference = expectation.describeDifference();
         if (difference != null) {
-            throw new LogDamageException(new HaltCause.DifferingReplay(), "the replay of topic " + replayedInput.getTopic() + " from offset "
-                    + expectation.startOffset() + " to " + expectation.endOffset() + " "
-                    + ReplayExpectation.HALT_PHRASE + ": " + difference
-                    + ". The lost commits had another window, partitioner, import or reading of the brokers' clock."
-                    + " Restore the settings and run 'attest recover resume' to repeat the replay, or accept its state"
-                    + " with 'resume --repeat-results'");
+            throw new LogDamageException(
+                    new HaltCause.DifferingReplay(),
+                    "the replay of topic " + replayedInput.getTopic() + " from offset "
+                            + expectation.startOffset() + " to " + expectation.endOffset() + " "
+                            + ReplayExpectation.HALT_PHRASE + ": " + difference
+                            + ". The lost commits had another window, partitioner, import or reading of the brokers' clock."
+                            + " Restore the settings and run 'attest recover resume' to repeat the replay, or accept its state"
+                            + " with 'resume --repeat-results'");
         }
         if (pollPriorityInputs(expectation.order().offsetBeforeResults())) {
             queue.removeExpectation();

@@ -1,7 +1,7 @@
 package dev.attest.protocol;
 
-import dev.attest.control.HaltCause;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.HaltCause;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.InputGaps;
 import dev.attest.log.LogDescription;
@@ -37,10 +37,12 @@ public final class InputTopicIds {
             if (position != null
                     && position.offset() > 0
                     && !progress.topicIds().containsKey(input)) {
-                throw new LogDamageException(new HaltCause.Unspecified(), "input " + input + " was added again, but its position from before the"
-                        + " rollback has no topic ID, because an older release committed it at feature level 1. Run"
-                        + " 'attest recover move-input' with --keep-offsets if the topic is the same, or with --offset if"
-                        + " it was recreated, and then 'attest recover resume'");
+                throw new LogDamageException(
+                        new HaltCause.Unspecified(),
+                        "input " + input + " was added again, but its position from before the"
+                                + " rollback has no topic ID, because an older release committed it at feature level 1. Run"
+                                + " 'attest recover move-input' with --keep-offsets if the topic is the same, or with --offset if"
+                                + " it was recreated, and then 'attest recover resume'");
             }
         }
     }
@@ -66,8 +68,10 @@ public final class InputTopicIds {
                 checked = InputGaps.limitGaps(
                         HandoverState.NONE.replaceAttribute(checked.withPositions(positions), input), input, 0);
             } else if (position != null && position.offset() >= 0) {
-                throw new LogDamageException(new HaltCause.Unspecified(), "input " + input + " was recreated: its ID is " + topic.id()
-                        + ", but the committed position belongs to ID " + entry.getValue());
+                throw new LogDamageException(
+                        new HaltCause.Unspecified(),
+                        "input " + input + " was recreated: its ID is " + topic.id()
+                                + ", but the committed position belongs to ID " + entry.getValue());
             }
         }
         return checked;

@@ -1,6 +1,5 @@
 package dev.attest.protocol;
 
-import dev.attest.control.HaltCause;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
@@ -305,7 +304,7 @@ public final class Verifier {
 
     private void checkDiskIsNotAhead(long barrierOffset) {
         if (commitBeforeBarrier != null && commitBeforeBarrier.offset() >= barrierOffset) {
-            throw new LogDamageException(new HaltCause.LostCommits(), 
+            throw new LogDamageException(
                     "the disk is ahead of the log: it holds " + ChainCheck.describe(commitBeforeBarrier) + ", but "
                             + changelog.partition() + " ended at offset " + barrierOffset);
         }

@@ -1,10 +1,10 @@
 package dev.attest.task;
 
-import dev.attest.control.HaltCause;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.commit.Session;
 import dev.attest.control.Agreement;
+import dev.attest.control.HaltCause;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Cursor;
@@ -188,7 +188,8 @@ public final class Task {
             next = leavePhase(Fault.createLogDamage(e.getHaltCause(), e.getMessage()), host);
         } catch (PositionLostException e) {
             boolean isConfirmed = lostPositions.confirmFinding(copy.getLastCommit());
-            next = leavePhase(isConfirmed ? Fault.createLogDamage(new HaltCause.Unspecified(), e.getMessage()) : null, host);
+            next = leavePhase(
+                    isConfirmed ? Fault.createLogDamage(new HaltCause.Unspecified(), e.getMessage()) : null, host);
         } catch (LogException e) {
             next = leavePhase(new Fault(Fault.Kind.COPY, String.valueOf(e.getMessage())), host);
         }

@@ -1,11 +1,11 @@
 package dev.attest.cli.importer;
 
-import dev.attest.control.HaltNote;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltNote;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
@@ -90,7 +90,9 @@ public final class ApplicationFence {
         waitForAll(
                 "an append to " + topics.getControl(),
                 IntStream.range(0, taskCount)
-                        .mapToObj(partition -> Objects.requireNonNullElse(control.getTask(partition).halt(), new ControlRecord.Halt(partition, reason)).withNotes(notes))
+                        .mapToObj(partition -> Objects.requireNonNullElse(
+                                        control.getTask(partition).halt(), new ControlRecord.Halt(partition, reason))
+                                .withNotes(notes))
                         .filter(halt ->
                                 !halt.equals(control.getTask(halt.partition()).halt()))
                         .map(writer::append));

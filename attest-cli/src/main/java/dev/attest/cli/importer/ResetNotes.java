@@ -1,10 +1,10 @@
 package dev.attest.cli.importer;
 
-import dev.attest.control.HaltNote;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltNote;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;

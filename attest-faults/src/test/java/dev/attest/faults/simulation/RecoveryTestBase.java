@@ -1,8 +1,8 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.control.ControlCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
@@ -95,12 +95,16 @@ abstract class RecoveryTestBase extends LoadedFleetTestBase {
     }
 
     ControlRecord.Halt readPublishedHalt() {
- return environment.getPartition(environment.getTopics().getControl().topic(), 0).readCommitted(0).stream()
-   .filter(record -> record.value() != null).map(record -> ControlCodec.decodeValue(record.value()))
-   .filter(ControlRecord.Halt.class::isInstance).map(ControlRecord.Halt.class::cast).reduce((earlier, later) -> later).orElseThrow();
-}
+        return environment.getPartition(environment.getTopics().getControl().topic(), 0).readCommitted(0).stream()
+                .filter(record -> record.value() != null)
+                .map(record -> ControlCodec.decodeValue(record.value()))
+                .filter(ControlRecord.Halt.class::isInstance)
+                .map(ControlRecord.Halt.class::cast)
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+    }
 
-static void resumeTask(DamagedLog log) {
+    static void resumeTask(DamagedLog log) {
         Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltNote;
 import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.ChangelogSource;
@@ -188,7 +189,7 @@ class ReseedOrderTest extends RecoveryTestBase {
 
         runAction(RecoveryTestBase::reseedTask);
 
-        assertThat(readLastHaltReason()).contains("[reseeded]");
+        assertThat(readPublishedHalt().recovery().notes()).contains(HaltNote.RESEEDED);
     }
 
     private void loseHalfOfTheChangelog() {
@@ -251,7 +252,9 @@ class ReseedOrderTest extends RecoveryTestBase {
         runAction(RecoveryTestBase::reseedTask);
         runAction(secondDisk, RecoveryTestBase::reseedTask);
 
-        assertThat(readLastHaltReason()).contains("[reseeded]").doesNotContain("state and results can differ");
+        assertThat(readPublishedHalt().recovery().notes())
+                .contains(HaltNote.RESEEDED)
+                .doesNotContain(HaltNote.DIVERGED);
     }
 
     @Test
@@ -264,7 +267,7 @@ class ReseedOrderTest extends RecoveryTestBase {
 
         runAction(RecoveryTestBase::setCopiesAside);
 
-        assertThat(readLastHaltReason()).contains("state and results can differ");
+        assertThat(readPublishedHalt().recovery().notes()).contains(HaltNote.DIVERGED);
     }
 
     /** Returns a disk of the former changelog, which lacks the version but has a higher sequence number. */

@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.control.HaltNote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltNote;
 import dev.attest.execution.HandoverState;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -666,7 +666,9 @@ class ResultAlignmentTest extends RecoveryTestBase {
     void reseedThatEndsAfterItsCommitIsCompletedWithoutTheDisk() {
         mirrorAndReseed(machine.getDisk(), 100, 100, 100);
         ControlRecord.Halt halt = readPublishedHalt();
-var append = new ControlWriter(environment.cluster().connect(), environment.getTopics().getControl()).append(halt.withRecovery(halt.recovery().withNotes(List.of(), List.of(HaltNote.RESEEDED))));
+        var append = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(halt.withRecovery(halt.recovery().withNotes(List.of(), List.of(HaltNote.RESEEDED))));
         assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
         Consumer<DamagedLog> move = moveInput(readTopic(OUTPUT).size());
         assertThatThrownBy(() -> runAction(move)).hasMessageContaining("Reseed it first");

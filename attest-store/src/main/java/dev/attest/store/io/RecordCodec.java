@@ -1,6 +1,5 @@
 package dev.attest.store.io;
 
-import java.util.stream.Collectors;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
 import java.lang.invoke.MethodType;
@@ -19,6 +18,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -85,8 +85,8 @@ public final class RecordCodec<T extends Record> {
         } else if (type instanceof Class<?> declared && declared.isRecord()) {
             return createRecordCodec(declared);
         } else if (type instanceof Class<?> declared && declared.isSealed()) {
- return createSealedCodec(declared);
-} else if (type instanceof ParameterizedType generic) {
+            return createSealedCodec(declared);
+        } else if (type instanceof ParameterizedType generic) {
             Codec first = createCodec(generic.getActualTypeArguments()[0]);
             if (generic.getRawType().equals(List.class)) {
                 return createListCodec(first, value -> (List<?>) value, list -> list);
@@ -114,16 +114,21 @@ public final class RecordCodec<T extends Record> {
     }
 
     private static Codec createSealedCodec(Class<?> type) {
- Map<String, Codec> codecs = Stream.of(type.getPermittedSubclasses()).collect(Collectors.toMap(Class::getSimpleName, RecordCodec::createCodec));
- Function<String, Codec> selector = name -> Optional.ofNullable(codecs.get(name)).orElseThrow(() -> new UnsupportedFormatException(type.getSimpleName() + " has no subtype " + name + " in this release"));
- return new Codec((output, value) -> {
-   String name = value.getClass().getSimpleName();
-   output.writeString(name);
-   selector.apply(name).writer().accept(output, value);
- }, input -> selector.apply(input.readString()).reader().apply(input));
-}
+        Map<String, Codec> codecs = Stream.of(type.getPermittedSubclasses())
+                .collect(Collectors.toMap(Class::getSimpleName, RecordCodec::createCodec));
+        Function<String, Codec> selector = name -> Optional.ofNullable(codecs.get(name))
+                .orElseThrow(() -> new UnsupportedFormatException(
+                        type.getSimpleName() + " has no subtype " + name + " in this release"));
+        return new Codec(
+                (output, value) -> {
+                    String name = value.getClass().getSimpleName();
+                    output.writeString(name);
+                    selector.apply(name).writer().accept(output, value);
+                },
+                input -> selector.apply(input.readString()).reader().apply(input));
+    }
 
-private static Codec createListCodec(
+    private static Codec createListCodec(
             Codec element, Function<Object, Collection<?>> toElements, Function<List<Object>, Object> fromElements) {
         return new Codec(
                 (output, value) -> {

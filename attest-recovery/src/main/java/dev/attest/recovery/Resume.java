@@ -1,7 +1,7 @@
 package dev.attest.recovery;
 
-import dev.attest.control.HaltNote;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltNote;
 import dev.attest.store.CommitHeader;
 import java.util.List;
 import java.util.Map;
@@ -62,8 +62,7 @@ public final class Resume {
                 log,
                 partition,
                 plan.getProgress(),
-                log.getRecovery(partition).formerTopicIds()
-                        .orElse(new TreeMap<>()));
+                log.getRecovery(partition).formerTopicIds().orElse(new TreeMap<>()));
         if (staleHandover != null) {
             throw new IllegalStateException("task " + partition + " stays halted: " + staleHandover);
         }

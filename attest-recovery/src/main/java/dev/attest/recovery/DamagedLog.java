@@ -1,17 +1,15 @@
 package dev.attest.recovery;
 
-import dev.attest.control.HaltCause;
-import dev.attest.control.HaltNote;
-import dev.attest.control.RecoveryState;
-import java.util.Set;
-import java.util.function.UnaryOperator;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
+import dev.attest.control.RecoveryState;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
@@ -25,11 +23,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -194,26 +194,44 @@ public final class DamagedLog implements AutoCloseable {
     }
 
     /** Returns null unless the task is halted. */
-@Nullable HaltCause findCause(int partition) { var halt = control.getTask(partition).halt(); return halt == null ? null : halt.cause(); }
+    @Nullable
+    HaltCause findCause(int partition) {
+        var halt = control.getTask(partition).halt();
+        return halt == null ? null : halt.cause();
+    }
 
-RecoveryState getRecovery(int partition) { var halt = control.getTask(partition).halt(); return halt == null ? RecoveryState.EMPTY : halt.recovery(); }
+    RecoveryState getRecovery(int partition) {
+        var halt = control.getTask(partition).halt();
+        return halt == null ? RecoveryState.EMPTY : halt.recovery();
+    }
 
-boolean hasNote(int partition, HaltNote note) { var halt = control.getTask(partition).halt(); return halt != null && halt.hasNote(note); }
+    boolean hasNote(int partition, HaltNote note) {
+        var halt = control.getTask(partition).halt();
+        return halt != null && halt.hasNote(note);
+    }
 
-RecoveryState.@Nullable StateSource findStateSource(int partition) { return getRecovery(partition).stateSource().orElse(null); }
+    RecoveryState.@Nullable StateSource findStateSource(int partition) {
+        return getRecovery(partition).stateSource().orElse(null);
+    }
 
-/** Does nothing unless the task is halted. Call it within {@link #applyChange}. */
-void updateRecovery(int partition, UnaryOperator<RecoveryState> update) {
- var halt = control.getTask(partition).halt();
- RecoveryState next = update.apply(getRecovery(partition));
- if (halt != null && !next.equals(halt.recovery())) { readBack(getControlWriter().append(halt.withRecovery(next))); }
-}
+    /** Does nothing unless the task is halted. Call it within {@link #applyChange}. */
+    void updateRecovery(int partition, UnaryOperator<RecoveryState> update) {
+        var halt = control.getTask(partition).halt();
+        RecoveryState next = update.apply(getRecovery(partition));
+        if (halt != null && !next.equals(halt.recovery())) {
+            readBack(getControlWriter().append(halt.withRecovery(next)));
+        }
+    }
 
-void updateNotes(int partition, Set<HaltNote> added, Set<HaltNote> removed) { updateRecovery(partition, state -> state.withNotes(added, removed)); }
+    void updateNotes(int partition, Set<HaltNote> added, Set<HaltNote> removed) {
+        updateRecovery(partition, state -> state.withNotes(added, removed));
+    }
 
-void setStateSource(int partition, RecoveryState.StateSource source) { updateRecovery(partition, state -> state.withStateSource(source)); }
+    void setStateSource(int partition, RecoveryState.StateSource source) {
+        updateRecovery(partition, state -> state.withStateSource(source));
+    }
 
-/** Returns {@code requested}, which must all be halted, or every halted task if it is empty. */
+    /** Returns {@code requested}, which must all be halted, or every halted task if it is empty. */
     public List<Integer> selectHalted(List<Integer> requested) {
         List<Integer> halted = IntStream.range(0, source.getPartitionCount())
                 .filter(partition -> control.getTask(partition).halt() != null)

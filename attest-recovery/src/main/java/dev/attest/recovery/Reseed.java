@@ -1,10 +1,9 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
-import java.util.Optional;
 import dev.attest.control.RecoveryState;
-import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
@@ -22,6 +21,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -68,7 +68,8 @@ public final class Reseed {
                 continue;
             }
             String reason = "a disk has the task's state from another changelog. Reseed the task, then resume it";
-            ControlRecord halt = new ControlRecord.Halt(partition, reason, new HaltCause.LostTopics(), RecoveryState.EMPTY.withFormerTopicIds(Map.of()));
+            ControlRecord halt = new ControlRecord.Halt(
+                    partition, reason, new HaltCause.LostTopics(), RecoveryState.EMPTY.withFormerTopicIds(Map.of()));
             log.applyChange(
                     "halt task " + partition + ": " + reason,
                     () -> log.readBack(log.getControlWriter().append(halt)));
@@ -211,7 +212,8 @@ public final class Reseed {
                                     "the changelog of task " + partition + " has changed; run the command again");
                         }
                         // The note precedes the commit, so that an interruption cannot leave the new state unchecked.
-                        log.updateNotes(partition,
+                        log.updateNotes(
+                                partition,
                                 Set.of(isMirror || !hasLoggedState ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
                                 last != null
                                                 && progress.positions()
@@ -219,14 +221,18 @@ public final class Reseed {
                                         ? Set.of()
                                         : Set.of(HaltNote.MOVED));
                         if (Repin.needsReseed(log, partition)) {
-                            log.updateRecovery(partition, state -> state.withReseedStart(session.createChain(newest).getNextPosition()));
+                            log.updateRecovery(
+                                    partition,
+                                    state -> state.withReseedStart(
+                                            session.createChain(newest).getNextPosition()));
                         }
                         log.setStateSource(partition, source);
                         commitState(session, store, newest, progress);
                         if (!mayNeedRewind) {
                             session.deleteEarlierRecords();
                         }
-                        log.updateNotes(partition,
+                        log.updateNotes(
+                                partition,
                                 mayNeedRewind
                                         ? Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED)
                                         : Set.of(HaltNote.RESEEDED),
@@ -316,7 +322,8 @@ public final class Reseed {
 
     /** Returns the ID of each topic when the task last ran, or null for one that is unknown. */
     static Function<String, @Nullable UUID> getIdsBeforeHalt(DamagedLog log, int partition) {
-        return log.getRecovery(partition).formerTopicIds()
+        return log.getRecovery(partition)
+                .formerTopicIds()
                 .<Function<String, @Nullable UUID>>map(ids -> ids::get)
                 .orElse(log::getTopicId);
     }

@@ -249,7 +249,8 @@ final class OperatorSession implements AutoCloseable {
     void commitRecords(Consumer<Consumer<CommitRecord>> source) {
         CommitHeader parent = chain.parent();
         if (parent != null && log.findStateSource(changelog.partition()) == null) {
-            log.setStateSource(changelog.partition(),
+            log.setStateSource(
+                    changelog.partition(),
                     StateOrder.describeSource(parent, log.getSource().getIdentity(changelog.partition())));
         }
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))

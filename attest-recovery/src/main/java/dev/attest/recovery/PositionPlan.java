@@ -567,8 +567,7 @@ final class PositionPlan {
     /** Commits the plan, unless it changes nothing. */
     void commitPlan() {
         // The note comes first: after the commit, a repeated command would compare offsets of two histories.
-        Runnable preparation =
-                () -> log.updateNotes(partition, isMoved ? Set.of(HaltNote.MOVED) : Set.of(), Set.of());
+        Runnable preparation = () -> log.updateNotes(partition, isMoved ? Set.of(HaltNote.MOVED) : Set.of(), Set.of());
         Rewind planned = rewind;
         if (planned == null) {
             MoveInput.commitProgress(log, partition, last, progress, preparation);

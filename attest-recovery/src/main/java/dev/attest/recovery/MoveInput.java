@@ -1,13 +1,11 @@
 package dev.attest.recovery;
 
 import dev.attest.control.HaltCause;
-import dev.attest.control.ControlRecord;
 import dev.attest.execution.TableFreshness;
 import dev.attest.log.InputGaps;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
@@ -65,7 +63,10 @@ public final class MoveInput {
                     unknown.add(input + " (last at " + FormerPositions.formatOffset(position) + ")");
                 }
             });
-            if (log.findCause(partition) instanceof HaltCause.InputGap gap && plan.getProgress().positions().containsKey(gap.topic())) { acceptGaps(log, new TopicPartition(gap.topic(), partition), gap.kind(), plan, policy); }
+            if (log.findCause(partition) instanceof HaltCause.InputGap gap
+                    && plan.getProgress().positions().containsKey(gap.topic())) {
+                acceptGaps(log, new TopicPartition(gap.topic(), partition), gap.kind(), plan, policy);
+            }
             plan.commitPlan();
         }
         if (!unknown.isEmpty()) {
@@ -92,20 +93,34 @@ public final class MoveInput {
     }
 
     /** Permits the gaps up to the end of {@code input}, so that the records between them get results. */
-private static void acceptGaps(DamagedLog log, TopicPartition input, HaltCause.InputGap.Kind kind, PositionPlan plan, ResultPolicy policy) {
- if (!policy.maySkip()) {
-  switch (kind) {
-   case CUSTOM_TABLE -> throw new IllegalStateException("the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
-   case INCOMPLETE_TABLE -> throw new IllegalStateException("task " + input.partition() + " stays halted: " + Objects.requireNonNull(log.getControl().getTask(input.partition()).halt()).reason());
-   case MATERIALIZED_TABLE -> checkNoBacklog(log, plan.getProgress(), input);
-   case STREAM -> {}
-  }
- }
- if (kind == HaltCause.InputGap.Kind.MATERIALIZED_TABLE || kind == HaltCause.InputGap.Kind.INCOMPLETE_TABLE) { plan.setIncompleteTableAccepted(input.topic(), policy.maySkip()); }
- plan.acceptGaps(input.topic(), InputProbe.getOffsets(log, input).end());
-}
+    private static void acceptGaps(
+            DamagedLog log,
+            TopicPartition input,
+            HaltCause.InputGap.Kind kind,
+            PositionPlan plan,
+            ResultPolicy policy) {
+        if (!policy.maySkip()) {
+            switch (kind) {
+                case CUSTOM_TABLE ->
+                    throw new IllegalStateException(
+                            "the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
+                case INCOMPLETE_TABLE ->
+                    throw new IllegalStateException("task " + input.partition() + " stays halted: "
+                            + Objects.requireNonNull(log.getControl()
+                                            .getTask(input.partition())
+                                            .halt())
+                                    .reason());
+                case MATERIALIZED_TABLE -> checkNoBacklog(log, plan.getProgress(), input);
+                case STREAM -> {}
+            }
+        }
+        if (kind == HaltCause.InputGap.Kind.MATERIALIZED_TABLE || kind == HaltCause.InputGap.Kind.INCOMPLETE_TABLE) {
+            plan.setIncompleteTableAccepted(input.topic(), policy.maySkip());
+        }
+        plan.acceptGaps(input.topic(), InputProbe.getOffsets(log, input).end());
+    }
 
-private static @Nullable InputPosition findTarget(
+    private static @Nullable InputPosition findTarget(
             DamagedLog log,
             TopicPartition input,
             InputPosition position,

@@ -1,8 +1,8 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
-import dev.attest.control.ControlRecord;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.BatchHeader;
@@ -51,7 +51,10 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
                 "the output has results for input that the changelog lacks. Reseed the task from each disk, then resume it";
         for (int partition = 0; partition < progressByTask.size(); partition++) {
             if (!progressByTask.get(partition).equals(InputProgress.INITIAL)) {
-                ControlRecord halt = Objects.requireNonNullElse(log.getControl().getTask(partition).halt(), new ControlRecord.Halt(partition, reason, new HaltCause.LostCommits())).withNotes(Set.of(HaltNote.DIVERGED));
+                ControlRecord halt = Objects.requireNonNullElse(
+                                log.getControl().getTask(partition).halt(),
+                                new ControlRecord.Halt(partition, reason, new HaltCause.LostCommits()))
+                        .withNotes(Set.of(HaltNote.DIVERGED));
                 log.applyChange(
                         "halt task " + partition + ": " + reason,
                         () -> log.readBack(log.getControlWriter().append(halt)));

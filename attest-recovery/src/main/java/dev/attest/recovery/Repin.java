@@ -1,12 +1,12 @@
 package dev.attest.recovery;
 
-import dev.attest.control.HaltCause;
-import dev.attest.control.HaltNote;
-import dev.attest.control.RecoveryState;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
+import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
+import dev.attest.control.RecoveryState;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
@@ -191,12 +191,12 @@ public final class Repin {
         InputProgress progress = FormerPositions.markPositions(
                 log, last == null ? InputProgress.INITIAL : last.progress(), formerIds::get, isSameCluster);
         String reason;
-HaltCause cause = new HaltCause.Unspecified();
+        HaltCause cause = new HaltCause.Unspecified();
         boolean isRecreated = formerIds.containsKey(changelog)
                 ? !log.getTopicId(changelog).equals(formerIds.get(changelog))
                 : last != null && isMirrored(log, partition, last);
         if (isRecreated || isHaltedAsMirror(log, partition)) {
-cause = last == null ? new HaltCause.BrokenChain() : new HaltCause.MirroredChangelog();
+            cause = last == null ? new HaltCause.BrokenChain() : new HaltCause.MirroredChangelog();
             reason = (last == null ? "the changelog was recreated" : MIRRORED_REASON)
                     + ". Reseed the task from a disk, then resume it";
         } else if (progress.positions().values().stream().anyMatch(FormerPositions::isUndecided)) {
@@ -217,8 +217,7 @@ cause = last == null ? new HaltCause.BrokenChain() : new HaltCause.MirroredChang
             return;
         }
         // The task has not run since an earlier repin's halt, so its disks still have the IDs of that one.
-        var ids = log.getRecovery(partition).formerTopicIds()
-                .orElse(new TreeMap<>(formerIds));
+        var ids = log.getRecovery(partition).formerTopicIds().orElse(new TreeMap<>(formerIds));
         Set<HaltNote> notes = isRecreated
                 ? EnumSet.of(HaltNote.DIVERGED, HaltNote.IMPORT_ON_DISK)
                 : EnumSet.of(
@@ -230,9 +229,14 @@ cause = last == null ? new HaltCause.BrokenChain() : new HaltCause.MirroredChang
         notes.addAll(EnumSet.of(HaltNote.REPLACED, HaltNote.OTHER_OUTPUT, HaltNote.IMPORTS_RESET));
         notes.removeIf(note -> !log.hasNote(partition, note));
         RecoveryState earlier = log.getRecovery(partition);
-// The state source ends with its changelog.
-var state = new RecoveryState(List.copyOf(notes), earlier.stateSource().filter(source -> !isRecreated), Optional.empty(), earlier.lostImports(), Optional.of(ids));
-ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
+        // The state source ends with its changelog.
+        var state = new RecoveryState(
+                List.copyOf(notes),
+                earlier.stateSource().filter(source -> !isRecreated),
+                Optional.empty(),
+                earlier.lostImports(),
+                Optional.of(ids));
+        ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.applyChange(
                 "halt task " + partition + ": " + reason,
                 () -> log.readBack(log.getControlWriter().append(halt)));

@@ -1,9 +1,9 @@
 package dev.attest.recovery;
 
-import dev.attest.control.HaltNote;
-import dev.attest.control.RecoveryState;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltNote;
 import dev.attest.control.PublishedCommit;
+import dev.attest.control.RecoveryState;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;

@@ -1,7 +1,6 @@
 package dev.attest.recovery;
 
 import dev.attest.control.HaltCause;
-import dev.attest.control.ControlRecord;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.ReplayExpectation.PriorityOrder;

@@ -1,17 +1,17 @@
 package dev.attest.recovery;
 
-import java.util.Optional;
-import java.util.SortedMap;
-import dev.attest.store.Timeline;
-import java.util.TreeMap;
 import dev.attest.control.RecoveryState.StateSource;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.TaskIdentity;
+import dev.attest.store.Timeline;
 import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -69,14 +69,26 @@ final class StateOrder {
     }
 
     static StateSource describeSource(CommitHeader commit, TaskIdentity identity) {
- SortedMap<String, Long> offsets = new TreeMap<>();
- commit.progress().positions().forEach((topic, position) -> { if (!FormerPositions.isFormer(position)) { offsets.put(topic, position.offset()); } });
- SortedMap<String, UUID> topicIds = new TreeMap<>(commit.progress().topicIds());
- topicIds.keySet().retainAll(offsets.keySet());
- return new StateSource(commit.sequence(), commit.hash().toString(), identity.changelogTopicId(), commit.claimOffset(), commit.rebuildStart().sequence(), offsets, topicIds, Optional.ofNullable(commit.progress().findField(Timeline.FIELD)));
-}
+        SortedMap<String, Long> offsets = new TreeMap<>();
+        commit.progress().positions().forEach((topic, position) -> {
+            if (!FormerPositions.isFormer(position)) {
+                offsets.put(topic, position.offset());
+            }
+        });
+        SortedMap<String, UUID> topicIds = new TreeMap<>(commit.progress().topicIds());
+        topicIds.keySet().retainAll(offsets.keySet());
+        return new StateSource(
+                commit.sequence(),
+                commit.hash().toString(),
+                identity.changelogTopicId(),
+                commit.claimOffset(),
+                commit.rebuildStart().sequence(),
+                offsets,
+                topicIds,
+                Optional.ofNullable(commit.progress().findField(Timeline.FIELD)));
+    }
 
-/** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */
+    /** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */
     static IllegalStateException createRefusal(Iterable<Integer> partitions) {
         return new IllegalStateException("nothing shows whether a disk or the log has the newer state of tasks "
                 + partitions + ", because their offsets or commits are of different topic IDs or histories. Run 'reseed"
