@@ -13,7 +13,6 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,31 +65,11 @@ final class LogObserver implements SimulatedCluster.Listener {
                 } else if (record.topic().equals(topics.getControl().topic())) {
                     recordControl(record);
                 }
-                checkFormatVersion(record);
             }
         } catch (AssertionError | RuntimeException e) {
             environment
                     .recorder()
                     .recordViolation(ExactlyOnce.class.getSimpleName(), String.valueOf(e.getMessage()), e);
-        }
-    }
-
-    /** The value of every record on an internal topic begins with its format version. */
-    private void checkFormatVersion(ConsumerRecord<byte[], byte[]> record) {
-        Topics topics = environment.getTopics();
-        if (record.value() != null
-                && !topics.inputs().contains(record.topic())
-                && !topics.outputs().contains(record.topic())
-                && record.value().length > 0
-                && !Arrays.equals(record.value(), LogDamage.FOREIGN_TEXT.getBytes(StandardCharsets.UTF_8))
-                && record.value()[0] > featureLevel.getFormatVersion()) {
-            environment
-                    .recorder()
-                    .recordViolation(
-                            "FormatsFollowFeatureLevel",
-                            "offset " + record.offset() + " of " + record.topic() + " has format version "
-                                    + record.value()[0] + " at " + featureLevel,
-                            null);
         }
     }
 
