@@ -8,6 +8,7 @@
  * - A session whose claim is lost is paused: it never notices the loss, and reads no record of a later leader epoch.
  *
  * UNNAMED_SESSIONS adds rotations, lost barriers and the gap check. Without it, the fences alone must prevent a fork.
+ * OLDER_RELEASE makes session 0 one that checks no gap, and that exists before the feature level rises to 3.
  */
 #define SESSION_COUNT 3
 #ifndef MAX_ELECTIONS
@@ -30,6 +31,7 @@ byte control_end, control_epoch, claim_offset[SESSION_COUNT], tombstone_offset[S
 byte commit_count, fenced_sessions;
 byte written_epochs[SESSION_COUNT];  /* The bit set of the epochs in the last commit and the barriers after it. */
 byte overtaken_sessions;  /* The bit set of those whose last record precedes another session's commit. */
+byte lost_barriers;  /* The bit set of those whose latest barrier is lost. Other records can refill its offsets. */
 
 /* Worker state. */
 byte phase[SESSION_COUNT], confirmed_epoch[SESSION_COUNT], applied_count[SESSION_COUNT];
@@ -68,10 +70,17 @@ inline write_commit(s) {
 #define FINDS_CLAIM(s) (claim_offset[s] != 0)
 #endif
 
-#ifdef OLDER_RELEASE
-#define FAILS_GAP_CHECK(s) (s != 0 && (checking_sessions & overtaken_sessions & BIT(s)))
+/* A commit that refills the offsets up to a lost barrier leaves the gap empty. */
+#ifdef NO_BARRIER_READ_BACK
+#define FINDS_CONFLICT(s) (checking_sessions & overtaken_sessions & ~lost_barriers & BIT(s))
 #else
-#define FAILS_GAP_CHECK(s) (checking_sessions & overtaken_sessions & BIT(s))
+#define FINDS_CONFLICT(s) (checking_sessions & (overtaken_sessions | lost_barriers) & BIT(s))
+#endif
+
+#ifdef OLDER_RELEASE
+#define FAILS_GAP_CHECK(s) (s != 0 && FINDS_CONFLICT(s))
+#else
+#define FAILS_GAP_CHECK(s) FINDS_CONFLICT(s)
 #endif
 
 inline fence_writer(s, target) {
@@ -85,6 +94,9 @@ inline fence_writer(s, target) {
 active [SESSION_COUNT] proctype run_session() {
   do
   :: d_step { phase[_pid] == STANDBY && (_pid == 0 || phase[_pid - 1] != STANDBY) ->
+#if defined(OLDER_RELEASE) && !defined(NO_UPGRADE_FENCE)
+       fenced_sessions = fenced_sessions | (_pid > 0 -> BIT(0) : 0);
+#endif
        control_end++; claim_offset[_pid] = control_end; phase[_pid] = CLAIMED }
   :: d_step { phase[_pid] == CLAIMED && claim_offset[_pid] != 0 ->
        for (k : 0 .. SESSION_COUNT - 1) {
@@ -102,7 +114,7 @@ active [SESSION_COUNT] proctype run_session() {
 #if defined(UNNAMED_SESSIONS) && !defined(NO_GAP_CHECK_AFTER_BARRIER)
        checking_sessions = checking_sessions | BIT(_pid);
 #endif
-       overtaken_sessions = overtaken_sessions & ~BIT(_pid);
+       overtaken_sessions = overtaken_sessions & ~BIT(_pid); lost_barriers = lost_barriers & ~BIT(_pid);
        phase[_pid] = AWAITING_BARRIER }
   /* The reader can be past its barrier. */
   :: d_step { phase[_pid] == AWAITING_BARRIER ->
@@ -134,6 +146,9 @@ active [SESSION_COUNT] proctype run_session() {
 #ifdef UNNAMED_SESSIONS
   /* The changelog loses the session's barriers, or they name no session. */
   :: d_step { phase[_pid] == AWAITING_BARRIER -> written_epochs[_pid] = 0 }
+  /* The changelog loses a barrier that the session has passed. */
+  :: d_step { phase[_pid] == RUNNING && (checking_sessions & ~overtaken_sessions & BIT(_pid)) ->
+       written_epochs[_pid] = 0; lost_barriers = lost_barriers | BIT(_pid) }
   /* The session's ID changes, so the changelog no longer names it. */
   :: d_step { phase[_pid] == RUNNING ->
 #ifndef NO_GAP_CHECK_AFTER_ROTATION
@@ -145,6 +160,7 @@ active [SESSION_COUNT] proctype run_session() {
        control_end++; tombstone_offset[_pid] = control_end; phase[_pid] = RELEASED;
 #ifdef UNNAMED_SESSIONS
        checking_sessions = checking_sessions & ~BIT(_pid); overtaken_sessions = overtaken_sessions | BIT(_pid);
+       lost_barriers = lost_barriers & ~BIT(_pid);
 #endif
        confirmed_epoch[_pid] = 0; applied_count[_pid] = 0; pending_fences[_pid] = 0; completed_fences[_pid] = 0 }
   od
