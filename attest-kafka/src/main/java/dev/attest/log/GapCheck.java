@@ -1,46 +1,74 @@
 package dev.attest.log;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Reads the changelog between an owner's previous record and its open transaction. Another commit there shows a second
- * owner, which is unfenced only if the control topic has lost a claim ({@code models/claims.pml}).
+ * Reads the changelog from an owner's previous record up to its open transaction. Another commit there shows a second
+ * owner, which is unfenced only if the control topic has lost a claim. That commit can also have replaced the previous
+ * record, so that one is read back even if the gap is empty ({@code models/claims.pml}).
  */
 public final class GapCheck {
+    /** An owner's previous record. {@code isOwnBatch} tests the batch that now holds {@code offset}, given its page. */
+    public record Start(long offset, BiPredicate<BatchHeader, BatchPage> isOwnBatch) {
+        public static Start atBarrier(long offset, byte[] value) {
+            return new Start(
+                    offset,
+                    (batch, page) -> batch.kind() == BatchHeader.Kind.PLAIN
+                            && page.decodeRecords(batch).stream()
+                                    .anyMatch(record ->
+                                            record.offset() == offset && Arrays.equals(record.value(), value)));
+        }
+
+        public static Start atCommit(long offset, TransactionId transaction) {
+            return new Start(
+                    offset,
+                    (batch, page) -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL
+                            && batch.getTransactionId().equals(transaction));
+        }
+    }
+
     private final BatchSource source;
     private final TopicPartition changelog;
+    private final Start start;
     private final long endOffset;
 
     /** The first offset of each transaction that has a part of a commit and no abort marker so far, by producer ID. */
     private final Map<Long, Long> commitOffsets = new HashMap<>();
 
-    private GapCheck(BatchSource source, TopicPartition changelog, long endOffset) {
+    private GapCheck(BatchSource source, TopicPartition changelog, Start start, long endOffset) {
         this.source = source;
         this.changelog = changelog;
+        this.start = start;
         this.endOffset = endOffset;
     }
 
     /**
-     * Fails with a {@link LogException} unless each commit from {@code startOffsets} up to the transaction's {@code
-     * firstOffsets} is aborted in that range. An empty range needs no request. {@code source} skips deleted offsets.
+     * Fails with a {@link LogException} if the changelog has replaced one of {@code starts}, or has a commit between it and the
+     * transaction's {@code firstOffsets} that is not aborted in that range. {@code source} skips deleted offsets.
      */
     public static CompletableFuture<Void> checkGaps(
-            BatchSource source, Map<TopicPartition, Long> startOffsets, ToLongFunction<TopicPartition> firstOffsets) {
-        return CompletableFuture.allOf(startOffsets.entrySet().stream()
-                .map(start -> new GapCheck(source, start.getKey(), firstOffsets.applyAsLong(start.getKey()))
-                        .checkFrom(start.getValue()))
+            BatchSource source, Map<TopicPartition, Start> starts, ToLongFunction<TopicPartition> firstOffsets) {
+        return CompletableFuture.allOf(starts.entrySet().stream()
+                .map(start -> new GapCheck(
+                                source, start.getKey(), start.getValue(), firstOffsets.applyAsLong(start.getKey()))
+                        .checkGap())
                 .toArray(CompletableFuture<?>[]::new));
     }
 
+    private CompletableFuture<Void> checkGap() {
+        return start.offset() < endOffset
+                ? checkFrom(start.offset())
+                : createFailure("has lost acknowledged records: it appended at offset " + endOffset
+                        + "; expected at least " + (start.offset() + 1));
+    }
+
     private CompletableFuture<Void> checkFrom(long offset) {
-        if (offset > endOffset) {
-            return createFailure("has lost acknowledged records: it appended at offset " + endOffset
-                    + "; expected at least " + offset);
-        }
         if (offset == endOffset) {
             return createResult();
         }
@@ -48,6 +76,13 @@ public final class GapCheck {
             // Other partitions can fill a response, so an empty page below the high watermark is read again.
             if (page.nextOffset() <= offset && page.highWatermark() <= offset) {
                 return createFailure("did not return the acknowledged offset " + offset);
+            }
+            if (page.batches().stream()
+                    .anyMatch(batch -> batch.baseOffset() <= start.offset()
+                            && start.offset() <= batch.lastOffset()
+                            && !start.isOwnBatch().test(batch, page))) {
+                return createFailure("has lost acknowledged records: offset " + start.offset()
+                        + " has another record than this owner's");
             }
             return findCommitMarker(page) ? createResult() : checkFrom(Math.min(page.nextOffset(), endOffset));
         });
@@ -64,6 +99,7 @@ public final class GapCheck {
             } else if (batch.isMarker() && commitOffsets.containsKey(batch.producerId())) {
                 return true;
             } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL
+                    && batch.baseOffset() > start.offset()
                     && page.decodeRecords(batch).stream().anyMatch(record -> record.key() == null)) {
                 commitOffsets.putIfAbsent(batch.producerId(), batch.baseOffset());
             }

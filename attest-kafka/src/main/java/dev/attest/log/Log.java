@@ -3,6 +3,7 @@ package dev.attest.log;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -105,6 +106,9 @@ public interface Log extends AutoCloseable {
         return CompletableFuture.failedFuture(new LogException("This log cannot create topics", null));
     }
 
+    /** Returns the names of the topics that this client may describe. */
+    CompletableFuture<Set<String>> listTopics();
+
     /** Describes those of {@code topics} that exist. */
     CompletableFuture<LogDescription> describeTopics(List<String> topics);
 
@@ -142,6 +146,9 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Boolean> fetchStateFlag();
 
+    /** Returns whether the state flag was cleared, and has neither been set nor expired since. */
+    CompletableFuture<Boolean> isStateFlagCleared();
+
     /** Sets the state flag, and restarts its expiration time. */
     CompletableFuture<Void> setStateFlag();
 
@@ -168,6 +175,9 @@ public interface Log extends AutoCloseable {
 
     /** Returns the session of this application for which a transaction coordinator knows {@code producerId}. */
     CompletableFuture<Optional<UUID>> findSessionId(long producerId);
+
+    /** Returns each session of this application that has a transactional ID. Fails unless every coordinator answers. */
+    CompletableFuture<List<UUID>> listSessionIds();
 
     /**
      * Returns whether {@code producerId} is a session's, and its coordinator has written the markers of all its transactions so

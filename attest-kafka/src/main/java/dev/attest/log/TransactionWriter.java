@@ -32,14 +32,14 @@ public interface TransactionWriter extends AutoCloseable {
      * After a success the transaction commits in every partition, even if Kafka has lost an earlier decision.
      *
      * @param tasks the shares of {@code outputs} in order, of which each gets an {@link OutputIndex}
-     * @param gapStartOffsets the start of a {@link GapCheck}, which precedes the commit request, by changelog partition
+     * @param gapStarts the start of a {@link GapCheck}, which precedes the commit request, by changelog partition
      * @return the offset of each of {@code changelogRecords}
      */
     CompletableFuture<long[]> commit(
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
-            Map<TopicPartition, Long> gapStartOffsets);
+            Map<TopicPartition, GapCheck.Start> gapStarts);
 
     /** Commits a transaction without a {@link GapCheck}. */
     default CompletableFuture<long[]> commit(

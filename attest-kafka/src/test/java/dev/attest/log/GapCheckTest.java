@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -16,8 +17,33 @@ class GapCheckTest {
     private static final TopicPartition CHANGELOG = new TopicPartition("changelog", 0);
 
     @Test
-    void emptyGapNeedsNoRequest() {
-        assertThat(checkGap(5, 5)).isCompleted();
+    void emptyGapNeedsTheOwnBarrier() {
+        assertThat(checkGap(GapCheck.Start.atBarrier(4, new byte[1]), 5, createPage(4, Kind.PLAIN)))
+                .isCompleted();
+        assertReplaced(GapCheck.Start.atBarrier(4, new byte[] {1}), Kind.PLAIN);
+        assertReplaced(GapCheck.Start.atBarrier(4, new byte[1]), Kind.COMMIT);
+    }
+
+    @Test
+    void gapAfterARotationNeedsTheOwnCommit() {
+        assertThat(checkGap(
+                        GapCheck.Start.atCommit(4, new TransactionId(7, 0)),
+                        6,
+                        createPage(4, Kind.TRANSACTIONAL),
+                        createPage(5, Kind.COMMIT)))
+                .isCompleted();
+        assertReplaced(GapCheck.Start.atCommit(4, new TransactionId(8, 0)), Kind.TRANSACTIONAL);
+    }
+
+    @Test
+    void deletedBarrierIsAccepted() {
+        assertThat(checkGap(GapCheck.Start.atBarrier(4, new byte[1]), 5, new BatchPage(List.of(), 5, 6)))
+                .isCompleted();
+    }
+
+    private static void assertReplaced(GapCheck.Start start, Kind actual) {
+        assertThatThrownBy(checkGap(start, 5, createPage(4, actual))::join)
+                .hasMessageContaining("offset 4 has another record");
     }
 
     @Test
@@ -41,10 +67,18 @@ class GapCheckTest {
     }
 
     private static CompletableFuture<Void> checkGap(long startOffset, long firstOffset, BatchPage... pages) {
+        return checkGap(
+                GapCheck.Start.atBarrier(startOffset - 1, new byte[1]),
+                firstOffset,
+                Stream.concat(Stream.of(createPage(startOffset - 1, Kind.PLAIN)), Stream.of(pages))
+                        .toArray(BatchPage[]::new));
+    }
+
+    private static CompletableFuture<Void> checkGap(GapCheck.Start start, long firstOffset, BatchPage... pages) {
         Iterator<BatchPage> responses = List.of(pages).iterator();
         return GapCheck.checkGaps(
                 (partition, offset) -> CompletableFuture.completedFuture(responses.next()),
-                Map.of(CHANGELOG, startOffset),
+                Map.of(CHANGELOG, start),
                 partition -> firstOffset);
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.log.GapCheck;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
@@ -57,9 +58,9 @@ public interface Participant {
         return Map.of();
     }
 
-    /** Returns the changelog offset at which the last share's {@link dev.attest.log.GapCheck} starts, or -1 if it needs none. */
-    default long findGapStartOffset() {
-        return -1;
+    /** Returns the record at which the last share's {@link GapCheck} starts, or null if it needs none. */
+    default GapCheck.@Nullable Start findGapStart() {
+        return null;
     }
 
     /** Precedes {@link #onCommitted}. The last commit of {@code writer} has this participant's outputs. */

@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.log.GapCheck;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
@@ -34,7 +35,7 @@ final class Transaction {
             PackedRecords outputs,
             List<ProducerRecord<byte[], byte[]>> parts,
             List<TaskOutputs> tasks,
-            Map<TopicPartition, Long> gapStartOffsets,
+            Map<TopicPartition, GapCheck.Start> gapStarts,
             TransactionWriter writer,
             Scheduling scheduling) {
         this.members = members;
@@ -44,7 +45,7 @@ final class Transaction {
         lastProgressMs = startMs;
         throttledMsAtStart = writer.getThrottledMs();
         acknowledgedBatchCount = writer.getAcknowledgedBatchCount();
-        result = scheduling.watch(writer.commit(outputs, parts, tasks, gapStartOffsets));
+        result = scheduling.watch(writer.commit(outputs, parts, tasks, gapStarts));
     }
 
     /** Seals {@code participants} and starts their commit. Returns null if none of them has a share. */
@@ -54,7 +55,7 @@ final class Transaction {
         List<Collection<ProducerRecord<byte[], byte[]>>> outputs = new ArrayList<>();
         List<ProducerRecord<byte[], byte[]>> parts = new ArrayList<>();
         List<TaskOutputs> tasks = new ArrayList<>();
-        Map<TopicPartition, Long> gapStartOffsets = new LinkedHashMap<>();
+        Map<TopicPartition, GapCheck.Start> gapStarts = new LinkedHashMap<>();
         for (Participant participant : participants) {
             Participant.Share share = participant.seal();
             if (share != null) {
@@ -71,9 +72,9 @@ final class Transaction {
                             participant.findReceiptOrigin(recordCounts.keySet()),
                             participant.beginWrites(recordCounts.keySet())));
                 }
-                long gapStartOffset = participant.findGapStartOffset();
-                if (gapStartOffset >= 0) {
-                    gapStartOffsets.put(getChangelog(share), gapStartOffset);
+                GapCheck.Start gapStart = participant.findGapStart();
+                if (gapStart != null) {
+                    gapStarts.put(getChangelog(share), gapStart);
                 }
                 outputs.add(own);
                 parts.addAll(share.parts());
@@ -82,7 +83,7 @@ final class Transaction {
         return members.isEmpty()
                 ? null
                 : new Transaction(
-                        members, PackedRecords.concatenate(outputs), parts, tasks, gapStartOffsets, writer, scheduling);
+                        members, PackedRecords.concatenate(outputs), parts, tasks, gapStarts, writer, scheduling);
     }
 
     private static TopicPartition getChangelog(Participant.Share share) {

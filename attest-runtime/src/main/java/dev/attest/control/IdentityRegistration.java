@@ -35,6 +35,7 @@ final class IdentityRegistration implements AutoCloseable {
     private final RegistrationContext context;
     private final Reconciler reconciler;
     private final MemberRegistration membership;
+    private final OlderSessionFence olderSessions;
     private @Nullable FirstStartCheck firstStartCheck;
     private @Nullable DefinitionMigration migration;
     private @Nullable Definition migratedDefinition;
@@ -59,6 +60,7 @@ final class IdentityRegistration implements AutoCloseable {
         ControlWriter writer = new ControlWriter(log, topics.getControl());
         reconciler = new Reconciler(writer, control, scheduling);
         membership = new MemberRegistration(member, writer, control, scheduling);
+        olderSessions = new OlderSessionFence(log, member.worker(), control, scheduling);
     }
 
     static ConfigurationException createRefusal(Topics topics, String conflict) {
@@ -107,7 +109,7 @@ final class IdentityRegistration implements AutoCloseable {
             isAdmitted |= migration != null
                     && migratedDefinition == null
                     && migration.isInconclusive()
-                    && pollMinimumLevel()
+                    && pollMinimumLevel(actual)
                     && membership.poll();
             return;
         }
@@ -120,7 +122,7 @@ final class IdentityRegistration implements AutoCloseable {
             PartitionerAdmission.checkNamedPartitioner(
                     own.partitioner(), agreement, control, getTaskCount(actual), topics);
         }
-        if (!pollMinimumLevel()) {
+        if (!pollMinimumLevel(actual)) {
             return;
         }
         if (agreement != handledAgreement && adoptAgreement(agreement, actual)) {
@@ -154,11 +156,14 @@ final class IdentityRegistration implements AutoCloseable {
      * Returns whether the feature level permits this worker to run tasks, and otherwise raises it. That ends the rollback
      * to an older release, so the checks of this worker's definition precede it.
      */
-    private boolean pollMinimumLevel() {
+    private boolean pollMinimumLevel(Identity actual) {
         if (control.getFeatureLevel().isAtLeast(context.minLevel())) {
-            return true;
+            return olderSessions.pollLateSessions(context.minLevel(), getTaskCount(actual));
         }
-        if (context.olderWorkerCheck().getAsBoolean() && reconciler.pollReady()) {
+        if (context.olderWorkerCheck().getAsBoolean()
+                && membership.poll()
+                && olderSessions.pollAllSessions()
+                && reconciler.pollReady()) {
             LOGGER.info(
                     "Raising the feature level to {}, because no worker of an older release runs",
                     context.minLevel().getNumber());
@@ -191,7 +196,7 @@ final class IdentityRegistration implements AutoCloseable {
             migratedDefinition = pollMigration(identities, actual);
         }
         Definition first = identities.isEmpty() ? own : migratedDefinition;
-        if (first != null && pollMinimumLevel()) {
+        if (first != null && pollMinimumLevel(actual)) {
             reconciler.append(new ControlRecord.Proposal(1, context.nonces().get(), first));
         }
     }

@@ -28,6 +28,12 @@ public final class Roster {
         return members.get(worker);
     }
 
+    /** A worker of 0.1.0 has no member record. */
+    public boolean supportsLevel(WorkerId worker, FeatureLevel level) {
+        Member member = members.get(worker);
+        return member != null && member.maxLevel() >= level.getNumber();
+    }
+
     boolean isRegistered(WorkerId worker) {
         return members.containsKey(worker);
     }

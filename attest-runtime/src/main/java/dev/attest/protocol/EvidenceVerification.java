@@ -263,7 +263,7 @@ public final class EvidenceVerification {
      * all commits of this claim. From a stale one, a later search would find other tasks' results.
      */
     private void updateBaseline(ControlRecord.Baseline baseline, PassedBarrier barrier) {
-        OutputOffsets offsets = createWriter(barrier.getClaim()).getOutputOffsets();
+        OutputOffsets offsets = createWriter(barrier).getOutputOffsets();
         if (!offsets.hasSameTopics(baseline.outputs()) && !hasLaterCommit(barrier)) {
             var unused = ownership
                     .writer()
@@ -273,7 +273,7 @@ public final class EvidenceVerification {
     }
 
     /** Requires {@link Status#ENDED}. */
-    EvidenceWriter createWriter(SessionClaim claim) {
-        return new EvidenceWriter(changelog.partition(), getReceiptOrigin(), outputEnds, ownership.control(), claim);
+    EvidenceWriter createWriter(PassedBarrier barrier) {
+        return new EvidenceWriter(changelog.partition(), getReceiptOrigin(), outputEnds, ownership.control(), barrier);
     }
 }

@@ -8,6 +8,7 @@ import dev.attest.control.Agreement;
 import dev.attest.control.ControlView;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
+import dev.attest.log.GapCheck;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
@@ -35,6 +36,7 @@ public final class EvidenceWriter {
     private final Map<TopicPartition, UUID> outputIds = new HashMap<>();
     private OutputOffsets outputOffsets = OutputOffsets.EMPTY;
     private long changelogEndOffset;
+    private GapCheck.Start lastRecord;
     private WriteReceipt.@Nullable Append lastAppend;
     private @Nullable UUID lastCommitSessionId;
 
@@ -43,8 +45,9 @@ public final class EvidenceWriter {
             WriteReceipt.Origin origin,
             List<LostCommitCheck.OutputEnd> outputEnds,
             ControlView control,
-            SessionClaim claim) {
-        this.claim = claim;
+            PassedBarrier barrier) {
+        claim = barrier.getClaim();
+        lastRecord = barrier.getGapStart();
         this.control = control;
         this.changelog = changelog;
         changelogId = origin.changelogId();
@@ -84,11 +87,11 @@ public final class EvidenceWriter {
     }
 
     /**
-     * Returns the offset after the task's barrier and commits, or -1 once a commit has the session's current ID. A successor
+     * Returns the task's barrier or its last commit, or null once a commit has the session's current ID. A successor
      * fences the writer of that commit even if its claim is lost.
      */
-    public long findGapStartOffset() {
-        return claim.getSession().getId().equals(lastCommitSessionId) ? -1 : changelogEndOffset;
+    public GapCheck.@Nullable Start findGapStart() {
+        return claim.getSession().getId().equals(lastCommitSessionId) ? null : lastRecord;
     }
 
     /** Notes the end offsets of the task's transaction, which {@code writer} has just committed. */
@@ -98,6 +101,7 @@ public final class EvidenceWriter {
         if (commitEndOffset > changelogEndOffset) {
             changelogEndOffset = commitEndOffset;
             lastAppend = new WriteReceipt.Append(writer.getLastTransactionId(), commitEndOffset - 1);
+            lastRecord = GapCheck.Start.atCommit(lastAppend.offset(), lastAppend.transaction());
         }
         outputIds.forEach((partition, topicId) -> {
             long endOffset = writer.getLastEndOffset(partition);

@@ -1,5 +1,7 @@
 package dev.attest.protocol;
 
+import dev.attest.changelog.Barrier;
+import dev.attest.log.GapCheck;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.TaskStore;
@@ -11,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class PassedBarrier {
     private final ExclusiveClaim claim;
     private final long offset;
-    private final UUID nonce;
+    private final Barrier barrier;
 
-    PassedBarrier(ExclusiveClaim claim, long offset, UUID nonce) {
-        this.nonce = nonce;
+    PassedBarrier(ExclusiveClaim claim, long offset, Barrier barrier) {
+        this.barrier = barrier;
         this.claim = claim;
         this.offset = offset;
     }
@@ -28,8 +30,13 @@ public final class PassedBarrier {
         return offset;
     }
 
+    GapCheck.Start getGapStart() {
+        return GapCheck.Start.atBarrier(offset, barrier.encodeValue());
+    }
+
     /** Returns the timeline of the commits after this barrier, which continue the state at {@code source}. */
     public Timeline startTimeline(@Nullable CommitHeader source) {
+        UUID nonce = barrier.nonce();
         return Timeline.startAfter(source, nonce.getMostSignificantBits() ^ nonce.getLeastSignificantBits());
     }
 

@@ -43,8 +43,6 @@ public final class PendingBarrier {
 
     /** Returns the proof if {@code reader} has read this barrier, or null. */
     public @Nullable PassedBarrier checkPassed(CommitReader reader) {
-        return getOffset() >= 0 && reader.hasPassed(barrier)
-                ? new PassedBarrier(claim, getOffset(), barrier.nonce())
-                : null;
+        return getOffset() >= 0 && reader.hasPassed(barrier) ? new PassedBarrier(claim, getOffset(), barrier) : null;
     }
 }

@@ -62,7 +62,7 @@ public final class VerifiedState {
         this.logStart = logStart;
         this.description = description;
         evidence.checkResult();
-        evidenceWriter = evidence.createWriter(barrier.getClaim());
+        evidenceWriter = evidence.createWriter(barrier);
         claim = barrier.getClaim();
         timelineFields = InputProgress.INITIAL
                 .withField(Timeline.FIELD, barrier.startTimeline(last == null ? null : last.header()))

@@ -6,6 +6,7 @@ import dev.attest.changelog.Changelog;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlAttributes;
+import dev.attest.log.GapCheck;
 import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
@@ -402,8 +403,8 @@ final class ActiveTask implements Participant {
     }
 
     @Override
-    public long findGapStartOffset() {
-        return state.getEvidenceWriter().findGapStartOffset();
+    public GapCheck.@Nullable Start findGapStart() {
+        return state.getEvidenceWriter().findGapStart();
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.attest.worker;
 
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlReader;
-import dev.attest.control.ControlRecord;
 import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
@@ -43,7 +42,11 @@ final class OlderWorkerCheck implements AutoCloseable {
                     "that level is held. Stop all workers of the older release, run 'attest upgrade release'");
         }
         if (probe == null) {
-            probe = new RunningWorkerProbe(log, topics.getHeartbeat(), this::isOlderWorker, scheduling);
+            probe = new RunningWorkerProbe(
+                    log,
+                    topics.getHeartbeat(),
+                    worker -> !control.getRoster().supportsLevel(worker, minLevel),
+                    scheduling);
         }
         if (!hasProbeEnded) {
             if (probe.poll()) {
@@ -59,12 +62,6 @@ final class OlderWorkerCheck implements AutoCloseable {
                     "worker " + running + " of an older release is running. Stop all workers of that release");
         }
         return true;
-    }
-
-    /** A worker of 0.1.0 has no member record. */
-    private boolean isOlderWorker(WorkerId worker) {
-        ControlRecord.Member member = control.getRoster().findMember(worker);
-        return member == null || member.maxLevel() < minLevel.getNumber();
     }
 
     private ConfigurationException createRefusal(String cause) {

@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.log.GapCheck;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
@@ -44,7 +45,7 @@ final class FakeWriter implements TransactionWriter {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> parts,
             List<TaskOutputs> tasks,
-            Map<TopicPartition, Long> gapStartOffsets) {
+            Map<TopicPartition, GapCheck.Start> gapStarts) {
         if (!commit.isDone() || isClosed) {
             throw new IllegalStateException("the writer is in use or closed");
         }

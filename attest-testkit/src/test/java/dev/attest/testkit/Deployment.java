@@ -43,7 +43,8 @@ final class Deployment {
 
     /** Replaces the topics by those that an older release has left at feature level 1. */
     void loadLevel1Fixture(String name) {
-        ClusterFixture.loadFile(Path.of("src/test/resources/level-1", name + ".txt"), cluster, scheduler);
+        ClusterFixture.loadFile(
+                Path.of("../attest-testkit/src/test/resources/level-1", name + ".txt"), cluster, scheduler);
     }
 
     /** Starts or restarts the workers with {@code application}, and lets the placement settle. */

@@ -14,10 +14,13 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WireWriter;
 import dev.attest.control.WorkerId;
+import dev.attest.log.Log;
+import dev.attest.log.TransactionWriter;
 import dev.attest.membership.Heartbeat;
 import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,8 @@ class FeatureLevelTest {
             .addInput(Fixtures.INPUT, Processors.forward(Fixtures.OUTPUT))
             .build();
     private static final WorkerId OLDER_WORKER = new WorkerId(new UUID(0xabcdef01L << 32, 1), new UUID(2, 2));
+
+    private static final UUID OLDER_SESSION_ID = new UUID(3, 3);
 
     private final Deployment deployment = new Deployment(1, "input", "output", "added");
 
@@ -76,6 +81,46 @@ class FeatureLevelTest {
 
         assertLevel(LEVEL_4);
         assertProcessingContinues();
+    }
+
+    /** An election can have lost the session's claim, and its barrier does not name it. */
+    @Test
+    void sessionOfAPausedOlderOwnerIsFencedAlthoughNoRecordNamesIt() {
+        deployment.loadLevel1Fixture("rolled-back-input");
+        TransactionWriter writer = openOlderSession(deployment.cluster.connect());
+        deployment.deploy(APPLICATION, 0);
+        assertFenced(writer);
+        assertProcessingContinues();
+    }
+
+    @Test
+    void sessionThatAResumedOlderWorkerStartsBeforeTheRaiseIsFenced() {
+        deployment.loadLevel1Fixture("rolled-back-input");
+        // No acquisition fences the claims of a halted task.
+        appendRecord(new ControlRecord.Halt(1, "a finding"));
+        // The other application ID hides the session from the list, as a later start would.
+        TransactionWriter writer = openOlderSession(deployment.cluster.connect("unlisted"));
+        appendRecord(new ControlRecord.Claim(1, new UUID(4, 4), OLDER_SESSION_ID, OLDER_WORKER, 0));
+        deployment.restartWorker(0, APPLICATION);
+        assertThat(deployment.scheduler.runUntil(
+                        () -> deployment.getWorker(0).getStatus().hasJoined(), 120_000))
+                .isTrue();
+        deployment.killWorker(0);
+        assertFenced(writer);
+    }
+
+    private TransactionWriter openOlderSession(Log log) {
+        var writer = log.openWriters(OLDER_SESSION_ID).get(0);
+        deployment.settle();
+        return writer.join();
+    }
+
+    private void assertFenced(TransactionWriter writer) {
+        var commit = writer.commit(
+                List.of(),
+                List.of(new ProducerRecord<>(Deployment.INTERNAL_TOPICS.getChangelog(), 0, null, new byte[1])));
+        deployment.settle();
+        assertThat(commit).isCompletedExceptionally();
     }
 
     @Test

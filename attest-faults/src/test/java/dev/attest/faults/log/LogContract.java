@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
+import dev.attest.log.GapCheck;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -125,6 +126,7 @@ abstract class LogContract {
 
     @Test
     void stateFlagHasTheLastWrittenValue() {
+        assertThat(fixture.waitFor(log.isStateFlagCleared())).isFalse();
         assertThat(fixture.waitFor(log.fetchStateFlag())).isFalse();
         for (int round = 0; round < 2; round++) {
             fixture.waitFor(log.setStateFlag());
@@ -133,7 +135,9 @@ abstract class LogContract {
             Stream.generate(log::setStateFlag).limit(4).toList().forEach(fixture::waitFor);
             assertThat(fixture.waitFor(log.fetchStateFlag())).isTrue();
 
+            assertThat(fixture.waitFor(log.isStateFlagCleared())).isFalse();
             fixture.waitFor(log.clearStateFlag());
+            assertThat(fixture.waitFor(log.isStateFlagCleared())).isTrue();
             assertThat(fixture.waitFor(log.fetchStateFlag())).isFalse();
         }
     }
@@ -185,14 +189,15 @@ abstract class LogContract {
     @Test
     void gapCheckAcceptsAnAbortedCommitAndRefusesACommittedOne() {
         TopicPartition changelog = fixture.getChangelog(0);
+        GapCheck.Start start = appendGapStart(changelog);
         List<ProducerRecord<byte[], byte[]>> parts =
                 List.of(new ProducerRecord<>(changelog.topic(), changelog.partition(), null, new byte[] {'c'}));
         fixture.beginForeignTransaction(parts.get(0)).run();
         fixture.readThroughBarrier(log, changelog);
-        fixture.waitFor(openWriter(UUID.randomUUID()).commit(List.of(), parts, List.of(), Map.of(changelog, 0L)));
+        fixture.waitFor(openWriter(UUID.randomUUID()).commit(List.of(), parts, List.of(), Map.of(changelog, start)));
         UUID sessionId = UUID.randomUUID();
 
-        var commit = openWriter(sessionId).commit(List.of(), parts, List.of(), Map.of(changelog, 0L));
+        var commit = openWriter(sessionId).commit(List.of(), parts, List.of(), Map.of(changelog, start));
 
         assertThatThrownBy(() -> fixture.waitFor(commit)).hasStackTraceContaining("another session's commit record");
         fixture.waitFor(log.fence(sessionId));
@@ -200,14 +205,32 @@ abstract class LogContract {
     }
 
     @Test
+    void gapCheckRefusesAnotherBarrierBeforeAnEmptyGap() {
+        TopicPartition changelog = fixture.getChangelog(0);
+        GapCheck.Start lost = GapCheck.Start.atBarrier(appendGapStart(changelog).offset(), new byte[] {'x'});
+        List<ProducerRecord<byte[], byte[]>> parts =
+                List.of(new ProducerRecord<>(changelog.topic(), changelog.partition(), null, new byte[] {'c'}));
+
+        var commit = openWriter(UUID.randomUUID()).commit(List.of(), parts, List.of(), Map.of(changelog, lost));
+
+        assertThatThrownBy(() -> fixture.waitFor(commit)).hasStackTraceContaining("has another record");
+    }
+
+    private GapCheck.Start appendGapStart(TopicPartition changelog) {
+        byte[] value = {'b'};
+        return GapCheck.Start.atBarrier(fixture.waitFor(log.append(changelog, value, value)), value);
+    }
+
+    @Test
     void gapCheckContinuesAtTheLogStart() {
         TopicPartition changelog = fixture.getChangelog(0);
+        GapCheck.Start start = appendGapStart(changelog);
         List<ProducerRecord<byte[], byte[]>> parts =
                 List.of(new ProducerRecord<>(changelog.topic(), changelog.partition(), null, new byte[] {'c'}));
         fixture.readThroughBarrier(log, changelog);
         fixture.waitFor(log.deleteRecords(changelog, 1));
 
-        var commit = openWriter(UUID.randomUUID()).commit(List.of(), parts, List.of(), Map.of(changelog, 0L));
+        var commit = openWriter(UUID.randomUUID()).commit(List.of(), parts, List.of(), Map.of(changelog, start));
 
         assertThatCode(() -> fixture.waitFor(commit)).doesNotThrowAnyException();
     }
@@ -263,6 +286,15 @@ abstract class LogContract {
         assertThat(fixture.readThroughBarrier(successor, fixture.getChangelog(0)))
                 .containsExactly("1");
         assertThat(fixture.readThroughBarrier(successor, fixture.getOutput(0))).containsExactly("1");
+    }
+
+    @Test
+    void listsTheTopicsAndEachSessionOnce() {
+        UUID sessionId = SessionIds.createSessionId(UUID.randomUUID(), 3);
+        log.openWriters(sessionId).forEach(fixture::waitFor);
+        assertThat(fixture.waitFor(log.listSessionIds())).containsExactly(sessionId);
+        assertThat(fixture.waitFor(log.listTopics()))
+                .contains(fixture.getOutput(0).topic());
     }
 
     @Test

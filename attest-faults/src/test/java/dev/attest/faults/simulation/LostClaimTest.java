@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.CompleteTransaction;
@@ -13,18 +12,15 @@ import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An election of the control topic's leader loses the claims of a paused owner, or loses nothing. */
 class LostClaimTest extends LoadedFleetTestBase {
     private boolean hasTombstone;
-    private boolean isOlderRelease;
     private long barrierCount;
-
-    @Override
-    void prepareEnvironment() {
-        environment.cluster().setOmittingOutputIndexes(isOlderRelease);
-    }
 
     @Override
     void addObservers() {
@@ -66,12 +62,20 @@ class LostClaimTest extends LoadedFleetTestBase {
         assertSingleResultAfterLostBarrier();
     }
 
-    /** A lost barrier stands for that of 0.1.0 or 0.2.0, which names no session. */
-    @Test
-    @KnownBug("results of one input")
-    void ownerOfAnOlderReleaseThatHasOnlyABarrierCommitsNoFork() {
-        isOlderRelease = true;
-        assertSingleResultAfterLostBarrier();
+    /** With some of these counts, the successor's commit ends exactly where the owner's barrier did. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void ownerWhoseLostBarrierIsRefilledCommitsNoFork(int restartCount) {
+        long claimOffset = restartIdleWorker();
+        long[] changelogEnds = IntStream.range(0, 2)
+                .mapToLong(partition -> getChangelog(partition).getOffsets().end())
+                .toArray();
+        for (int count = 0; count < restartCount; count++) {
+            claimOffset = restartWorker();
+        }
+        Runnable resumeOwner = pauseOwnerAndLoseTail(claimOffset);
+        IntStream.range(0, 2).forEach(partition -> getChangelog(partition).truncateTo(changelogEnds[partition]));
+        assertSingleResultAfterTakeover(resumeOwner);
     }
 
     @Test
@@ -142,6 +146,10 @@ class LostClaimTest extends LoadedFleetTestBase {
         startWorkers(1, 0, 2, 20_000);
         producer.stop();
         runFor(10_000);
+        return restartWorker();
+    }
+
+    private long restartWorker() {
         WorkerProcess first = getFirstProcess();
         first.requestStop();
         assertThat(scheduler.runUntil(() -> !first.isAlive(), 90_000)).isTrue();
@@ -170,8 +178,7 @@ class LostClaimTest extends LoadedFleetTestBase {
     private void assertSingleResultAfterLostBarrier() {
         Runnable resumeOwner = pauseOwnerAndLoseTail(restartIdleWorker());
         for (int partition = 0; partition < 2; partition++) {
-            SimulatedPartition changelog =
-                    environment.getPartition(environment.getTopics().getChangelog(), partition);
+            SimulatedPartition changelog = getChangelog(partition);
             changelog.loseTail(changelog.getOffsets().end() - 1);
         }
 
@@ -220,5 +227,9 @@ class LostClaimTest extends LoadedFleetTestBase {
 
     private SimulatedPartition getOutput() {
         return environment.getPartition(environment.getTopics().outputs().get(0), 0);
+    }
+
+    private SimulatedPartition getChangelog(int partition) {
+        return environment.getPartition(environment.getTopics().getChangelog(), partition);
     }
 }

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
@@ -57,6 +59,17 @@ final class ClusterInspector {
 
     CompletableFuture<String> getClusterId() {
         return getMetadata(List.of()).thenApply(MetadataResponse::clusterId);
+    }
+
+    CompletableFuture<Set<String>> listTopics() {
+        return loop.call(
+                Route.ANY_BROKER,
+                loop.getDefaultPolicy(),
+                MetadataRequest.Builder.allTopics(),
+                response -> ((MetadataResponse) response)
+                        .data().topics().stream()
+                                .map(MetadataResponseTopic::name)
+                                .collect(Collectors.toSet()));
     }
 
     CompletableFuture<ClusterState> describeCluster(List<String> topicNames) {

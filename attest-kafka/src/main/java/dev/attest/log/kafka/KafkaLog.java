@@ -358,6 +358,11 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Set<String>> listTopics() {
+        return Futures.translateFailure("list the topics", inspector::listTopics);
+    }
+
+    @Override
     public CompletableFuture<LogDescription> describeTopics(List<String> names) {
         return Futures.translateFailure(
                 "describe topics " + names,
@@ -427,6 +432,11 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Boolean> isStateFlagCleared() {
+        return Futures.translateFailure("describe transactional ID " + topics.getStateFlagId(), stateFlag::isCleared);
+    }
+
+    @Override
     public CompletableFuture<Void> setStateFlag() {
         return Futures.translateFailure("initialize transactional ID " + topics.getStateFlagId(), stateFlag::setValue);
     }
@@ -466,6 +476,17 @@ public final class KafkaLog implements Log {
     @Override
     public CompletableFuture<Optional<UUID>> findSessionId(long producerId) {
         return findSessionTransactionalId(producerId).thenApply(id -> id.flatMap(topics::findSessionId));
+    }
+
+    @Override
+    public CompletableFuture<List<UUID>> listSessionIds() {
+        return Futures.translateFailure(
+                "list the transactional IDs",
+                () -> TransactionalIdLookup.listAllIds(requests)
+                        .thenApply(states -> states.stream()
+                                .flatMap(state -> topics.findSessionId(state.transactionalId()).stream())
+                                .distinct()
+                                .toList()));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.BatchPage;
 import dev.attest.log.BatchSource;
+import dev.attest.log.GapCheck;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.ThreadSupervisor;
 import dev.attest.log.TransactionId;
@@ -119,7 +120,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
-            Map<TopicPartition, Long> gapStartOffsets) {
+            Map<TopicPartition, GapCheck.Start> gapStarts) {
         long requestedAtMs = BrokerConnections.getNowMs();
         isCommitRequested = true;
         return Futures.translateFailure(
@@ -127,7 +128,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
                 () -> submit(() -> {
                     isCommitRequested = false;
                     TransactionalProducer.Offsets offsets =
-                            commitRecords(outputs, changelogRecords, tasks, gapStartOffsets, requestedAtMs);
+                            commitRecords(outputs, changelogRecords, tasks, gapStarts, requestedAtMs);
                     lastCommit = new Commit(
                             offsets,
                             previousEndNanos,
@@ -228,7 +229,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
-            Map<TopicPartition, Long> gapStartOffsets,
+            Map<TopicPartition, GapCheck.Start> gapStarts,
             long requestedAtMs)
             throws ExecutionException, InterruptedException {
         emptyCommitMs = Long.MAX_VALUE;
@@ -236,14 +237,7 @@ final class KafkaTransactionWriter implements TransactionWriter, Client {
         long idleMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos);
         waitForPreviousTransaction();
         TransactionalProducer.Offsets offsets = Objects.requireNonNull(producer)
-                .commit(
-                        outputs,
-                        changelogRecords,
-                        tasks,
-                        gapStartOffsets,
-                        retainedBatches,
-                        this::readBatches,
-                        requestedAtMs);
+                .commit(outputs, changelogRecords, tasks, gapStarts, retainedBatches, this::readBatches, requestedAtMs);
         Set<TopicPartition> newPartitions =
                 new HashSet<>(offsets.partitionOffsets().keySet());
         newPartitions.removeAll(previousOffsets.keySet());

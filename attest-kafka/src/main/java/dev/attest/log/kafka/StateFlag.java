@@ -50,6 +50,11 @@ final class StateFlag {
                 .thenApply(state -> state.filter(StateFlag::isSet).isPresent());
     }
 
+    /** Gives false if the transactional ID does not exist. */
+    CompletableFuture<Boolean> isCleared() {
+        return describeId().thenApply(state -> state.errorCode() == Errors.NONE.code() && !isSet(state));
+    }
+
     /** The write cites the described producer epoch, so a delayed request cannot undo a later {@link #clearValue}. */
     CompletableFuture<Void> setValue() {
         // After a failed first write, the coordinator describes the ID with epoch -1, which no request may cite.

@@ -20,7 +20,7 @@ import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
-/** Finds the transactional ID of a producer ID. All coordinators are asked. */
+/** Lists transactional IDs. All coordinators are asked. */
 final class TransactionalIdLookup {
     /** Short, because only a new call notices that a broker has left the cluster. */
     private static final RequestLoop.Policy POLICY = new RequestLoop.Policy(0, 5_000, /* isRepeatable= */ true);
@@ -36,13 +36,35 @@ final class TransactionalIdLookup {
                 .thenCompose(before -> askBrokers(loop, selectCoordinators(before), producerId)
                         .thenCompose(states -> !states.isEmpty()
                                 ? CompletableFuture.completedFuture(states)
-                                : fetchMetadata(loop).thenApply(after -> {
-                                    if (!getLeaderEpochs(before).equals(getLeaderEpochs(after))) {
-                                        throw new CoordinatorNotAvailableException("a leader of "
-                                                + ClusterState.TRANSACTION_LOG + " has changed during the lookup");
-                                    }
-                                    return states;
-                                })));
+                                : confirmCoordinators(loop, before, states)));
+    }
+
+    /** Returns every ID that this client may describe. Fails unless every coordinator has answered. */
+    static CompletableFuture<List<TransactionState>> listAllIds(RequestLoop loop) {
+        return fetchMetadata(loop).thenCompose(before -> {
+            var answers = selectCoordinators(before).stream()
+                    .map(broker -> askBroker(loop, broker, List.of()))
+                    .toList();
+            return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                    .thenCompose(unused -> confirmCoordinators(
+                            loop,
+                            before,
+                            answers.stream()
+                                    .flatMap(answer -> answer.join().stream())
+                                    .toList()));
+        });
+    }
+
+    /** Returns {@code states} if the coordinators are still those of {@code before}. */
+    private static CompletableFuture<List<TransactionState>> confirmCoordinators(
+            RequestLoop loop, MetadataResponse before, List<TransactionState> states) {
+        return fetchMetadata(loop).thenApply(after -> {
+            if (!getLeaderEpochs(before).equals(getLeaderEpochs(after))) {
+                throw new CoordinatorNotAvailableException(
+                        "a leader of " + ClusterState.TRANSACTION_LOG + " has changed during the lookup");
+            }
+            return states;
+        });
     }
 
     private static CompletableFuture<MetadataResponse> fetchMetadata(RequestLoop loop) {
@@ -86,7 +108,7 @@ final class TransactionalIdLookup {
             RequestLoop loop, Collection<Node> brokers, long producerId) {
         CompletableFuture<List<TransactionState>> found = new CompletableFuture<>();
         CompletableFuture<?>[] answers = brokers.stream()
-                .map(broker -> askBroker(loop, broker, producerId).thenAccept(states -> {
+                .map(broker -> askBroker(loop, broker, List.of(producerId)).thenAccept(states -> {
                     if (!states.isEmpty()) {
                         found.complete(states);
                     }
@@ -96,8 +118,9 @@ final class TransactionalIdLookup {
                 CompletableFuture.allOf(answers).thenApply(unused -> found.getNow(List.of())), states -> states);
     }
 
-    private static CompletableFuture<List<TransactionState>> askBroker(RequestLoop loop, Node broker, long producerId) {
-        var request = new ListTransactionsRequestData().setProducerIdFilters(List.of(producerId));
+    private static CompletableFuture<List<TransactionState>> askBroker(
+            RequestLoop loop, Node broker, List<Long> producerIdFilters) {
+        var request = new ListTransactionsRequestData().setProducerIdFilters(producerIdFilters);
         return loop.call(connections -> broker, POLICY, new ListTransactionsRequest.Builder(request), response -> {
             var data = ((ListTransactionsResponse) response).data();
             Errors.forCode(data.errorCode()).maybeThrow();

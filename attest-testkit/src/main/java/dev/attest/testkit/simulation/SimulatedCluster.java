@@ -74,6 +74,7 @@ public final class SimulatedCluster {
     private final Set<String> namedStateFlags = new HashSet<>();
     private final Map<UUID, @Nullable String> applicationIdsBySession = new HashMap<>();
     private boolean isStateFlagSet;
+    private final Set<@Nullable String> writtenStateFlags = new HashSet<>();
     private @Nullable Route stateFlagRoute;
     private long nextProducerId;
     private final SimulatedTransactionLog transactionLog = new SimulatedTransactionLog();
@@ -120,6 +121,7 @@ public final class SimulatedCluster {
     }
 
     void setStateFlag(@Nullable String applicationId, boolean isSet) {
+        writtenStateFlags.add(applicationId);
         if (applicationId == null) {
             isStateFlagSet = isSet;
         } else if (isSet) {
@@ -239,6 +241,7 @@ public final class SimulatedCluster {
     public void expireTransactionalIds() {
         transactionalIds.values().forEach(TransactionalId::expire);
         isStateFlagSet = false;
+        writtenStateFlags.remove(null);
     }
 
     /** Describes those of {@code names} that exist. */
@@ -276,7 +279,7 @@ public final class SimulatedCluster {
 
     /** A false {@code isSet} stands for a reset, or for the expiration of the flag's transactional ID. */
     public void setStateFlag(boolean isSet) {
-        isStateFlagSet = isSet;
+        setStateFlag(null, isSet);
     }
 
     /** Gives the requests for the state flag the latency and the faults of {@code route}. */
@@ -305,6 +308,22 @@ public final class SimulatedCluster {
 
     void registerSession(UUID sessionId, @Nullable String applicationId) {
         applicationIdsBySession.put(sessionId, applicationId);
+    }
+
+    boolean isStateFlagCleared(@Nullable String applicationId) {
+        return writtenStateFlags.contains(applicationId) && !isStateFlagSet(applicationId);
+    }
+
+    Set<String> listTopics() {
+        return Set.copyOf(topics.keySet());
+    }
+
+    List<UUID> listSessionIds(@Nullable String applicationId) {
+        return transactionalIds.keySet().stream()
+                .map(SessionIds::getSessionId)
+                .distinct()
+                .filter(id -> Objects.equals(applicationIdsBySession.get(id), applicationId))
+                .toList();
     }
 
     Optional<UUID> findSessionId(long producerId, @Nullable String applicationId) {

@@ -255,6 +255,11 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Boolean> isStateFlagCleared() {
+        return callStateFlag(() -> cluster.isStateFlagCleared(applicationId));
+    }
+
+    @Override
     public CompletableFuture<Void> setStateFlag() {
         return writeStateFlag(true);
     }
@@ -303,6 +308,20 @@ public final class SimulatedLog implements Log {
                 new Route(Route.Kind.ADMIN, "transactions"),
                 DELIVERY_TIMEOUT_MS,
                 () -> cluster.findSessionId(producerId, applicationId));
+    }
+
+    @Override
+    public CompletableFuture<List<UUID>> listSessionIds() {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "transactions"),
+                DELIVERY_TIMEOUT_MS,
+                () -> cluster.listSessionIds(applicationId));
+    }
+
+    /** The request has neither latency nor faults. */
+    @Override
+    public CompletableFuture<Set<String>> listTopics() {
+        return CompletableFuture.completedFuture(cluster.listTopics());
     }
 
     @Override

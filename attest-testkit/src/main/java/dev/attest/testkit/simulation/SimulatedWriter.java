@@ -74,12 +74,12 @@ final class SimulatedWriter implements TransactionWriter {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
-            Map<TopicPartition, Long> gapStartOffsets) {
+            Map<TopicPartition, GapCheck.Start> gapStarts) {
         if (lastCommit != null && lastCommit.append != null) {
             lastCommit.addRecords(changelogRecords, null);
             return lastCommit.result;
         }
-        return startCommit(outputs, changelogRecords, tasks, gapStartOffsets, null);
+        return startCommit(outputs, changelogRecords, tasks, gapStarts, null);
     }
 
     @Override
@@ -96,7 +96,7 @@ final class SimulatedWriter implements TransactionWriter {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
-            Map<TopicPartition, Long> gapStartOffsets,
+            Map<TopicPartition, GapCheck.Start> gapStarts,
             @Nullable CompletableFuture<Boolean> append) {
         if ((changelogRecords.isEmpty() && tasks.isEmpty()) || (lastCommit != null && !lastCommit.result.isDone())) {
             throw new IllegalStateException("a commit needs a changelog record, and the outcome of its predecessor");
@@ -107,7 +107,7 @@ final class SimulatedWriter implements TransactionWriter {
         lastCommit = new Commit(lastCommit == null ? 0 : lastCommit.number + 1, outputs, changelogRecords, tasks);
         lastCommit.append = append;
         // The releases without output indexes have no gap check either.
-        lastCommit.gapStartOffsets = cluster.isOmittingOutputIndexes() ? Map.of() : gapStartOffsets;
+        lastCommit.gapStarts = cluster.isOmittingOutputIndexes() ? Map.of() : gapStarts;
         lastCommit.start();
         return lastCommit.result;
     }
@@ -165,7 +165,7 @@ final class SimulatedWriter implements TransactionWriter {
         private final int coordinatorEpoch = (int) cluster.getTransactionLog().getElectionCount();
         private final Map<TopicPartition, Long> firstOffsets = new LinkedHashMap<>();
         private final Map<TopicPartition, Long> lastOffsets = new LinkedHashMap<>();
-        private Map<TopicPartition, Long> gapStartOffsets = Map.of();
+        private Map<TopicPartition, GapCheck.Start> gapStarts = Map.of();
         private long[] offsets = new long[0];
         private final Map<TopicPartition, Integer> nextSequences = new LinkedHashMap<>();
         private final Map<TopicPartition, Integer> leaderEpochs = new LinkedHashMap<>();
@@ -286,7 +286,7 @@ final class SimulatedWriter implements TransactionWriter {
             continueAfter(
                     GapCheck.checkGaps(
                             this::readBatches,
-                            gapStartOffsets,
+                            gapStarts,
                             changelog -> Objects.requireNonNull(firstOffsets.get(changelog))),
                     this::publishReceipts);
         }

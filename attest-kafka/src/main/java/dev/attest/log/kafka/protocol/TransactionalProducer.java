@@ -232,7 +232,7 @@ public final class TransactionalProducer implements AutoCloseable {
             Iterable<ProducerRecord<byte[], byte[]>> outputs,
             List<ProducerRecord<byte[], byte[]>> changelogRecords,
             List<TaskOutputs> tasks,
-            Map<TopicPartition, Long> gapStartOffsets,
+            Map<TopicPartition, GapCheck.Start> gapStarts,
             BatchSource gapBatches,
             BatchSource batches,
             long requestedAtMs)
@@ -260,7 +260,7 @@ public final class TransactionalProducer implements AutoCloseable {
         }
         Map<TopicPartition, WrittenRange> ranges = sendCorrections(tasks, writes, current);
         var transaction = new TransactionId(current.producerId(), current.epoch());
-        checkGaps(gapStartOffsets, ranges, gapBatches);
+        checkGaps(gapStarts, ranges, gapBatches);
         publishReceipts(tasks, ranges, transaction);
         long sentMs = BrokerConnections.getNowMs();
         epoch = endTransaction(current, ranges, batches);
@@ -277,16 +277,16 @@ public final class TransactionalProducer implements AutoCloseable {
     }
 
     private void checkGaps(
-            Map<TopicPartition, Long> startOffsets, Map<TopicPartition, WrittenRange> ranges, BatchSource batches)
+            Map<TopicPartition, GapCheck.Start> starts, Map<TopicPartition, WrittenRange> ranges, BatchSource batches)
             throws InterruptedException {
-        if (startOffsets.isEmpty()) {
+        if (starts.isEmpty()) {
             return;
         }
         isCheckingGaps = true;
         try {
             GapCheck.checkGaps(
                             batches,
-                            startOffsets,
+                            starts,
                             changelog -> Objects.requireNonNull(ranges.get(changelog))
                                     .firstOffset())
                     .get();
