@@ -61,7 +61,9 @@ public record InputPhase(
         InputPosition position = progress.positions().get(topic);
         Kind kind;
         if (handover.equals(HandoverState.HELD)) {
-            kind = progress.positions().isEmpty() ? Kind.HELD : Kind.LOADING;
+            kind = progress.positions().values().stream().allMatch(other -> other.offset() <= 0)
+                    ? Kind.HELD
+                    : Kind.LOADING;
         } else {
             kind = handover.isFinal() && (position == null || position.offset() >= handover.endOffset())
                     ? Kind.LIVE

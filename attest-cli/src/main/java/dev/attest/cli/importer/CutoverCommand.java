@@ -4,24 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
-import dev.attest.config.AttestConfig;
+import dev.attest.cli.status.StatusSource;
 import dev.attest.config.ConfigurationException;
-import dev.attest.execution.HandoverState;
-import dev.attest.payments.Payments;
-import dev.attest.recovery.ChangelogSource;
-import dev.attest.store.InputPosition;
-import dev.attest.store.InputProgress;
-import java.io.IOException;
+import dev.attest.migration.Cutover;
+import dev.attest.migration.CutoverRequest;
+import dev.attest.migration.GroupTakeover;
+import dev.attest.migration.OldSystem;
+import dev.attest.migration.Risk;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.KafkaException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,27 +54,50 @@ public final class CutoverCommand implements Callable<Integer> {
     boolean isOldSystemStopped;
 
     @Option(
-            names = RepeatedImportCheck.OPTION,
+            names = CutoverRequest.IMPORTS,
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "The files that must be imported. Required unless a backup is imported, which lists its own.")
+    @Nullable
+    List<Path> expectedImports;
+
+    @Option(names = CutoverRequest.NO_IMPORTS, description = "Confirms that the application needs no imported file.")
+    boolean needsNoImports;
+
+    @Option(
+            names = CutoverRequest.OLD_INPUT_DRAINED,
+            description =
+                    "Confirms that the backup reflects every payment of an old input that is deleted or on another cluster.")
+    boolean isOldInputDrained;
+
+    @Option(
+            names = "--accept",
+            paramLabel = "HASH",
+            description = "Accepts exactly the losses that a refused run has printed. Repeat it for each refused step.")
+    Set<String> acceptedHashes = new HashSet<>();
+
+    @Option(
+            names = "--accept-missing-imports",
             description = "Takes over although the old application can have imported rows that this one lacks.")
     boolean acceptsMissingImports;
 
     @Option(
-            names = Cutover.ACCEPT_DIFFERENT_RESULTS,
+            names = "--accept-different-results",
             description = "Takes over although the replay has not reproduced the old application's results.")
     boolean acceptsDifferentResults;
 
     @Option(
-            names = Cutover.ACCEPT_PROVISIONAL_RESULTS,
+            names = "--accept-provisional-results",
             description = "Takes over although the results in a new output are compared only after they are committed.")
     boolean acceptsProvisionalResults;
 
     @Option(
-            names = Cutover.ACCEPT_SHORTER_WINDOW,
+            names = "--accept-shorter-window",
             description = "Takes over although the old application has a longer window.")
     boolean acceptsShorterWindow;
 
     @Option(
-            names = Cutover.SKIP_RESULTS,
+            names = "--skip-results",
             description = "Takes over although payments before the takeover can be left without a result.")
     boolean maySkipResults;
 
@@ -94,7 +114,7 @@ public final class CutoverCommand implements Callable<Integer> {
     private final PrintWriter output = new PrintWriter(System.out, true, UTF_8);
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() {
         boolean isValid = positionsFile != null
                 ? !isRelease && !isFromBeginning && (groupId != null || isOldSystemStopped)
                 : isRelease != isFromBeginning && isRelease == (groupId != null);
@@ -102,88 +122,54 @@ public final class CutoverCommand implements Callable<Integer> {
             throw new ConfigurationException(
                     "expected one of: --positions with --start-from-group or --old-system-stopped; --from-beginning; --release-group with --start-from-group");
         }
-        try (Admin admin = connection.connectAdmin()) {
-            GroupFence fence = groupId == null ? null : new GroupFence(admin, connection, groupId, inputTopic);
-            if (!isRelease) {
-                runCutover(admin, fence);
-            } else if (fence != null) {
-                if (Set.of(GroupFence.State.JOINING, GroupFence.State.FENCED).contains(fence.fetchState())) {
-                    requireNoPendingHandover(admin);
-                    fence.releaseFence();
-                }
+        if (needsNoImports && expectedImports != null) {
+            throw new ConfigurationException(
+                    "expected at most one of " + CutoverRequest.IMPORTS + " and " + CutoverRequest.NO_IMPORTS);
+        }
+        try (KafkaCluster cluster = new KafkaCluster(connection)) {
+            OldSystem oldSystem =
+                    groupId == null ? null : new KafkaOldSystem(cluster, groupId, inputTopic, output::println);
+            if (isRelease && groupId != null) {
+                GroupTakeover.releaseGroup(cluster, cluster.getApplicationId(), inputTopic, groupId);
                 output.println("Consumer group " + groupId + " is not fenced any more.");
+                return Main.SUCCESS;
             }
-        } catch (ExecutionException e) {
-            throw new KafkaException(
-                    "A request to " + connection.getBootstrapServers() + " failed: " + e.getCause(), e);
+            try (StatusSource status = new StatusSource(connection.createConfig())) {
+                StallFilter stalls = new StallFilter();
+                Cutover.runCutover(
+                        cluster,
+                        createRequest(cluster.getApplicationId()),
+                        oldSystem,
+                        () -> stalls.describeStalledTask(status),
+                        output);
+            }
         }
         return Main.SUCCESS;
     }
 
-    /** A task would apply a final handover beside the old system, once that has restarted. */
-    private void requireNoPendingHandover(Admin admin) throws InterruptedException, ExecutionException {
-        AttestConfig config = connection.createConfig();
-        String importTopic = Payments.IMPORTS.resolveName(config.getApplicationId());
-        if (!admin.listTopics().names().get().contains(importTopic)) {
-            return;
-        }
-        long[] ends = InputOffsets.open(admin, importTopic).fetchOffsets(OffsetSpec.latest());
-        try (ChangelogSource changelog = TaskReports.openChangelog(config)) {
-            for (int partition = 0; partition < ends.length; partition++) {
-                InputProgress progress = TaskReports.readLastProgress(changelog, partition);
-                InputPosition position = progress.positions().get(importTopic);
-                if (!HandoverState.fromProgress(progress, inputTopic).isFinal()
-                        && ends[partition] > (position == null ? 0 : position.offset())) {
-                    throw new ConfigurationException(
-                            "Task " + partition + " has not read topic " + importTopic
-                                    + " to its end, and can still take over. Start the workers and finish the cut-over, or abandon it with 'attest reset'");
-                }
-            }
-        }
-    }
-
-    private void runCutover(Admin admin, @Nullable GroupFence fence)
-            throws IOException, InterruptedException, ExecutionException {
-        AttestConfig config = connection.createConfig();
-        String applicationId = config.getApplicationId();
-        ImportTopic topic = ImportTopic.open(admin, applicationId);
-        InputOffsets input = InputOffsets.open(admin, inputTopic);
-        topic.checkInput(input.description());
-        int partitionCount = input.listPartitions().size();
-        List<SnapshotPosition> positions = positionsFile != null
-                ? SnapshotPosition.readPositions(positionsFile, partitionCount)
-                : IntStream.range(0, partitionCount)
-                        .mapToObj(partition -> new SnapshotPosition(partition, 0, 0, "", null))
-                        .toList();
-        if (positions.stream()
-                        .allMatch(row -> row.content() == null
-                                && row.nextOffset() == 0
-                                && row.topicId().isEmpty())
-                && positions.stream().anyMatch(row -> row.streamTimeMs() > 0)) {
-            throw new ConfigurationException(
-                    positionsFile + " has no position, as after an export before a cut-over. Pass the"
-                            + " positions of the snapshot that the exported application had imported, or --from-beginning if the rows reflect no record of topic "
-                            + inputTopic);
-        }
-        try (ReplayCheck replay = new ReplayCheck(connection, input);
-                ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output);
-                RangeReader reader = new RangeReader(connection);
-                ChangelogSource changelog = TaskReports.openChangelog(config)) {
-            TaskReports tasks = new TaskReports(session, changelog, applicationId);
-            var options = new Cutover.Options(
-                    groupId,
-                    isOldSystemStopped,
-                    acceptsMissingImports,
-                    acceptsDifferentResults,
-                    acceptsProvisionalResults,
-                    acceptsShorterWindow,
-                    maySkipResults);
-            try (var recorder = new RunRecorder(connection, tasks, topic, List.of(), /* hasBackup= */ false)) {
-                List<SnapshotPosition> translated = ExportedInput.translatePositions(positions, tasks, input, reader);
-                new Cutover(config, tasks, input, translated, reader, options, output).runCutover(fence, replay);
-                recorder.markSucceeded(List.of());
-            }
-        }
-        output.println("Application " + applicationId + " has taken over topic " + inputTopic + ".");
+    private CutoverRequest createRequest(String applicationId) {
+        Map<Risk, Boolean> options = Map.of(
+                Risk.SKIPPED_RESULTS,
+                maySkipResults,
+                Risk.DIFFERENT_RESULTS,
+                acceptsDifferentResults,
+                Risk.MISSING_IMPORTS,
+                acceptsMissingImports,
+                Risk.PROVISIONAL_RESULTS,
+                acceptsProvisionalResults,
+                Risk.SHORTER_WINDOW,
+                acceptsShorterWindow);
+        return new CutoverRequest(
+                applicationId,
+                inputTopic,
+                positionsFile,
+                needsNoImports ? List.of() : expectedImports,
+                isOldSystemStopped,
+                isOldInputDrained,
+                options.entrySet().stream()
+                        .filter(Map.Entry::getValue)
+                        .map(Map.Entry::getKey)
+                        .collect(Collectors.toSet()),
+                acceptedHashes);
     }
 }

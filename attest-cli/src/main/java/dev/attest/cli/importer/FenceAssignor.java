@@ -1,5 +1,6 @@
 package dev.attest.cli.importer;
 
+import dev.attest.migration.OldSystem;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -9,7 +10,7 @@ import org.apache.kafka.common.Cluster;
 /** The assignor of a {@link GroupFence}. No other consumer supports it, so the broker refuses to let one join. */
 public final class FenceAssignor implements ConsumerPartitionAssignor {
     /** Also the {@code group.instance.id} of the fence's member. */
-    public static final String NAME = "attest-fence";
+    public static final String NAME = OldSystem.FENCE_MEMBER;
 
     @Override
     public String name() {

@@ -4,16 +4,17 @@ import dev.attest.api.Partitioner;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.harness.load.PaymentSource;
 import dev.attest.harness.load.Workload;
+import dev.attest.migration.ImportSession;
+import dev.attest.migration.ImportWriter;
+import dev.attest.migration.Jobs;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.Admin;
 
 /** Imports the IDs of generated payments without a file, to fill the state for a load test. */
 public record GeneratedImport(Workload workload, long firstIndex, long idCount, double idsPerSecond, int threadCount) {
@@ -25,12 +26,11 @@ public record GeneratedImport(Workload workload, long firstIndex, long idCount, 
     }
 
     /** Returns once the workers have committed the IDs. Their timestamps are spread evenly over the last six days. */
-    public void importIds(ConnectionOptions connection) throws IOException, InterruptedException, ExecutionException {
+    public void importIds(ConnectionOptions connection) throws IOException, InterruptedException {
         PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        try (Admin admin = connection.connectAdmin();
-                ImportSession session = ImportTopic.open(
-                                admin, connection.createConfig().getApplicationId())
-                        .openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output)) {
+        try (KafkaCluster cluster = new KafkaCluster(connection);
+                ImportSession session = ImportSession.openSession(
+                        cluster, cluster.getApplicationId(), ImportSession.DEFAULT_TIMEOUT, output)) {
             long firstTimestampMs = System.currentTimeMillis() - TIMESTAMP_SPAN.toMillis();
             List<Jobs.Job> jobs = IntStream.range(0, threadCount)
                     .<Jobs.Job>mapToObj(threadIndex -> () -> sendIds(session, threadIndex, firstTimestampMs))
@@ -47,18 +47,14 @@ public record GeneratedImport(Workload workload, long firstIndex, long idCount, 
         ImportWriter writer = new ImportWriter(session, Partitioner.MURMUR2, null, threadCount);
         long startNanos = System.nanoTime();
         long sentCount = 0;
-        try {
-            for (long index = threadIndex; index < idCount; index += threadCount) {
-                if (sentCount++ % PACING_INTERVAL == 0) {
-                    LockSupport.parkNanos(startNanos + (long) (1e9 * index / idsPerSecond) - System.nanoTime());
-                }
-                byte[] merchant = source.getMerchantId(firstIndex + index).getBytes(StandardCharsets.UTF_8);
-                byte[] paymentId = source.getPaymentId(firstIndex + index).getBytes(StandardCharsets.UTF_8);
-                long timestampMs = firstTimestampMs + (long) (TIMESTAMP_SPAN.toMillis() * ((double) index / idCount));
-                writer.selectBatch(merchant, null).addId(merchant, paymentId, timestampMs);
+        for (long index = threadIndex; index < idCount; index += threadCount) {
+            if (sentCount++ % PACING_INTERVAL == 0) {
+                LockSupport.parkNanos(startNanos + (long) (1e9 * index / idsPerSecond) - System.nanoTime());
             }
-        } catch (InvalidRowException e) {
-            throw new IllegalStateException("a generated row has no partition field", e);
+            byte[] merchant = source.getMerchantId(firstIndex + index).getBytes(StandardCharsets.UTF_8);
+            byte[] paymentId = source.getPaymentId(firstIndex + index).getBytes(StandardCharsets.UTF_8);
+            long timestampMs = firstTimestampMs + (long) (TIMESTAMP_SPAN.toMillis() * ((double) index / idCount));
+            writer.addId(merchant, paymentId, timestampMs);
         }
         writer.flushBatches();
     }

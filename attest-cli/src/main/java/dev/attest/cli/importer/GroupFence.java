@@ -4,6 +4,7 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.KafkaScope;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.migration.TopicView;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -12,10 +13,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
-import org.apache.kafka.clients.admin.MemberToRemove;
-import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -48,6 +48,7 @@ final class GroupFence {
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration OFFSETS_TIMEOUT = Duration.ofSeconds(5);
 
+    private final KafkaCluster cluster;
     private final Admin admin;
     private final ConnectionOptions connection;
     private final String groupId;
@@ -55,13 +56,14 @@ final class GroupFence {
     private int sessionTimeoutMs = MAX_SESSION_TIMEOUT_MS;
     private long settledNs = System.nanoTime();
 
-    GroupFence(Admin admin, ConnectionOptions connection, String groupId, String topic) {
-        if (groupId.isBlank() || groupId.equals(connection.createConfig().getApplicationId())) {
+    GroupFence(KafkaCluster cluster, String groupId, String topic) {
+        if (groupId.isBlank() || groupId.equals(cluster.getApplicationId())) {
             throw new ConfigurationException(
                     "--start-from-group is \"" + groupId + "\"; expected a group other than --application-id");
         }
-        this.admin = admin;
-        this.connection = connection;
+        this.cluster = cluster;
+        admin = cluster.getAdmin();
+        connection = cluster.getConnection();
         this.groupId = groupId;
         this.topic = topic;
     }
@@ -100,8 +102,8 @@ final class GroupFence {
      *
      * @param producerFence is called once the group is fenced, and returns whether the old producers are finished
      */
-    Optional<Map<TopicPartition, OffsetAndMetadata>> pollFinalOffsets(
-            Collection<TopicPartition> partitions, BooleanSupplier producerFence) {
+    Optional<Map<Integer, Long>> pollFinalOffsets(BooleanSupplier producerFence) {
+        List<TopicPartition> partitions = TopicView.requireInput(cluster, topic).listPartitions();
         State state = fetchState();
         if (state != State.JOINING) {
             settledNs = System.nanoTime();
@@ -115,6 +117,11 @@ final class GroupFence {
         // A transaction with pending offsets may finish, and an old producer can commit until it is fenced.
         return state == State.FENCED && fetchStableOffsets(partitions).isPresent() && producerFence.getAsBoolean()
                 ? fetchStableOffsets(partitions)
+                        .map(offsets -> offsets.entrySet().stream()
+                                .filter(entry -> entry.getValue() != null)
+                                .collect(Collectors.toMap(
+                                        entry -> entry.getKey().partition(),
+                                        entry -> entry.getValue().offset())))
                 : Optional.empty();
     }
 
@@ -134,30 +141,6 @@ final class GroupFence {
             joinGroup();
         }
         return Duration.ofMillis(state == State.FENCED ? sessionTimeoutMs / 6 : MIN_SESSION_TIMEOUT_MS);
-    }
-
-    void releaseFence() {
-        releaseFence(admin, groupId);
-    }
-
-    static boolean hasFence(Admin admin, String groupId) {
-        try {
-            return ClusterAdmin.getResult(
-                            admin.describeConsumerGroups(List.of(groupId)).all())
-                    .values()
-                    .stream()
-                    .flatMap(group -> group.members().stream())
-                    .anyMatch(member -> member.groupInstanceId().equals(Optional.of(FenceAssignor.NAME)));
-        } catch (GroupIdNotFoundException e) {
-            return false;
-        }
-    }
-
-    static void releaseFence(Admin admin, String groupId) {
-        ClusterAdmin.getResult(admin.removeMembersFromConsumerGroup(
-                        groupId,
-                        new RemoveMembersFromConsumerGroupOptions(List.of(new MemberToRemove(FenceAssignor.NAME))))
-                .all());
     }
 
     /** A static member stays in the group after its consumer has closed, until its session expires. */
@@ -187,7 +170,7 @@ final class GroupFence {
             }
             // If an old member of a newer group protocol came first, the broker has admitted this one beside it.
             if (hasJoined.get() && fetchState() == State.HAS_OLD_MEMBERS) {
-                releaseFence();
+                cluster.removeGroupMember(groupId, FenceAssignor.NAME);
             }
         } catch (InvalidSessionTimeoutException e) {
             if (sessionTimeoutMs / 2 < MIN_SESSION_TIMEOUT_MS) {

@@ -5,16 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.attest.RunningWorker;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.config.ConfigurationException;
-import dev.attest.execution.HandoverState;
-import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.migration.ApplicationTasks;
+import dev.attest.migration.GroupTakeover;
+import dev.attest.migration.TopicView;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InterruptException;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,65 +22,57 @@ public final class GroupStart {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
     private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(2);
 
-    private final ConnectionOptions connection;
-    private final InputOffsets input;
+    private final KafkaCluster cluster;
+    private final TopicView input;
+    private final KafkaOldSystem oldSystem;
     private final GroupFence fence;
     private final String groupId;
 
-    private GroupStart(ConnectionOptions connection, InputOffsets input, String groupId) {
-        this.connection = connection;
+    private GroupStart(KafkaCluster cluster, TopicView input, String groupId) {
+        this.cluster = cluster;
         this.input = input;
         this.groupId = groupId;
-        fence = new GroupFence(
-                input.admin(), connection, groupId, input.description().name());
+        oldSystem = new KafkaOldSystem(cluster, groupId, input.name(), LOG::info);
+        fence = oldSystem.group();
     }
 
     /** Refuses a group without offsets, unless the application has positions of its own, in which case it returns nothing. */
     public static Optional<GroupStart> checkGroup(
             ConnectionOptions connection, String inputTopic, String groupId, boolean startsTasks) {
-        Admin admin = connection.connectAdmin();
+        KafkaCluster cluster = new KafkaCluster(connection);
         boolean isUsed = false;
         try {
-            InputOffsets input = InputOffsets.open(admin, inputTopic);
-            GroupStart start = new GroupStart(connection, input, groupId);
-            boolean hasOffsets = !input.fetchCommitted(groupId).isEmpty();
-            boolean isNew = input.fetchCommitted(connection.createConfig().getApplicationId())
-                    .isEmpty();
+            TopicView input = TopicView.requireInput(cluster, inputTopic);
+            GroupStart start = new GroupStart(cluster, input, groupId);
+            boolean hasOffsets = !input.fetchGroupOffsets(groupId).isEmpty();
+            boolean isNew = input.fetchGroupOffsets(cluster.getApplicationId()).isEmpty();
             if (isNew && !hasOffsets) {
                 throw input.createMissingGroupError(groupId);
             }
-            if (isNew
-                    && startsTasks
-                    && Predecessors.isApplication(
-                            groupId, ClusterAdmin.getResult(admin.listTopics().names()))) {
+            if (isNew && startsTasks && ApplicationTasks.isApplication(cluster, groupId)) {
                 throw new ConfigurationException("Consumer group " + groupId
                         + " is that of an attest application, whose workers are no members and whose results can follow its offsets."
                         + " Add --await-cutover, and take over with 'attest cutover'");
             }
             isUsed = hasOffsets;
             return isUsed ? Optional.of(start) : Optional.empty();
-        } catch (ExecutionException e) {
-            throw new KafkaException("Cannot describe topic " + inputTopic + ": " + e.getCause(), e);
-        } catch (InterruptedException e) {
-            throw new InterruptException(e);
         } finally {
             if (!isUsed) {
-                admin.close();
+                cluster.close();
             }
         }
     }
 
     /** Runs until the process ends. Without {@code startsTasks}, it only renews and monitors the fence of {@code attest cutover}. */
     public void startThread(boolean startsTasks, boolean isOldSystemStopped, String outputTopic, RunningWorker worker) {
-        ProducerFence producers = new ProducerFence(
-                connection.createConfig(), input.admin(), groupId, outputTopic, isOldSystemStopped, LOG::info);
-        OldGroupMonitor monitor = new OldGroupMonitor(connection.createConfig(), input, groupId, worker);
-        Thread thread = new Thread(() -> runLoop(startsTasks, producers, monitor), "attest-group-fence");
+        BooleanSupplier start = () -> pollStart(outputTopic, isOldSystemStopped);
+        OldGroupMonitor monitor = new OldGroupMonitor(cluster.getApplicationId(), input, groupId, worker);
+        Thread thread = new Thread(() -> runLoop(startsTasks, start, monitor), "attest-group-fence");
         thread.setDaemon(true);
         thread.start();
     }
 
-    private void runLoop(boolean startsTasks, ProducerFence producers, OldGroupMonitor monitor) {
+    private void runLoop(boolean startsTasks, BooleanSupplier start, OldGroupMonitor monitor) {
         boolean wasFenced = false;
         long renewalNs = System.nanoTime();
         boolean isPending = startsTasks;
@@ -94,7 +83,7 @@ public final class GroupStart {
             while (true) {
                 Duration delay = RETRY_INTERVAL;
                 try {
-                    isPending = isPending && !pollStart(producers);
+                    isPending = isPending && !start.getAsBoolean();
                     if (!isPending) {
                         monitor.checkOffsets();
                         GroupFence.State state = fence.fetchState();
@@ -107,7 +96,7 @@ public final class GroupStart {
                         }
                     }
                     delay = isPending ? POLL_INTERVAL : MONITOR_INTERVAL;
-                } catch (RuntimeException | ExecutionException e) {
+                } catch (RuntimeException e) {
                     LOG.warn("Cannot take over from consumer group {}: {}", groupId, e.toString());
                 }
                 Thread.sleep(delay.toMillis());
@@ -118,24 +107,16 @@ public final class GroupStart {
     }
 
     /** A task that has started ignores the record. */
-    private boolean pollStart(ProducerFence producers) throws ExecutionException, InterruptedException {
-        String applicationId = connection.createConfig().getApplicationId();
+    private boolean pollStart(String outputTopic, boolean isOldSystemStopped) {
         // The producers were fenced before any task started.
-        var committed = fence.pollFinalOffsets(
-                input.listPartitions(),
-                () -> !input.fetchCommitted(applicationId).isEmpty() || producers.pollFence());
+        boolean hasStarted =
+                !input.fetchGroupOffsets(cluster.getApplicationId()).isEmpty();
+        var committed = oldSystem.pollFinalOffsets(hasStarted ? null : outputTopic, isOldSystemStopped);
         if (committed.isEmpty()) {
             return false;
         }
-        long[] offsets = input.toArray(committed.get(), input.fetchOffsets(OffsetSpec.earliest()));
-        ImportTopic topic = ImportTopic.open(input.admin(), applicationId);
-        PrintWriter output = new PrintWriter(System.err, true, UTF_8);
-        try (ImportSession session = topic.openSession(connection, ImportTopic.DEFAULT_TIMEOUT, output)) {
-            for (int partition = 0; partition < topic.getPartitionCount(); partition++) {
-                session.sendHandover(partition, new HandoverState(offsets[partition], offsets[partition], true), 0);
-            }
-            session.flushBatches();
-        }
+        GroupTakeover.startTasks(
+                cluster.getApplicationId(), input, committed.get(), new PrintWriter(System.err, true, UTF_8));
         LOG.info("Consumer group {} is fenced, and new tasks start at its committed offsets", groupId);
         return true;
     }

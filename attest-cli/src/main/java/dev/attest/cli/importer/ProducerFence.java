@@ -1,17 +1,20 @@
 package dev.attest.cli.importer;
 
 import dev.attest.cli.BatchIterator;
-import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
-import dev.attest.log.kafka.KafkaLog;
+import dev.attest.log.Topics;
+import dev.attest.migration.Cluster;
+import dev.attest.migration.TopicView;
 import dev.attest.payments.Payments;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -23,13 +26,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.utils.Utils;
@@ -43,13 +45,13 @@ final class ProducerFence {
     private static final String UUID_REGEX = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
     private static final Pattern SESSION_ID = Pattern.compile("(.+)-(" + UUID_REGEX + ")(-clock-.*)?");
     private static final Pattern STREAMS_SUFFIX = Pattern.compile("-(\\d+_\\d+|" + UUID_REGEX + "-\\d+)");
+    private static final String STATE_FLAG_SUFFIX = Topics.createInternal("").getStateFlagId();
     private static final String OFFSETS_TOPIC = "__consumer_offsets";
 
-    private final AttestConfig config;
+    private final KafkaCluster cluster;
     private final Admin admin;
     private final String groupId;
-    private final String outputTopic;
-    private final boolean isKnownStopped;
+
     private final Consumer<String> reporter;
 
     /** The producers that have sent offsets of the group below {@link #scannedOffset}. */
@@ -62,27 +64,16 @@ final class ProducerFence {
     private record OldProducers(
             SortedSet<String> transactionalIds, @Nullable String gap) {}
 
-    /** @param isKnownStopped whether the operator has confirmed the end of the old system, so that the fence may be incomplete */
-    ProducerFence(
-            AttestConfig config,
-            Admin admin,
-            String groupId,
-            String outputTopic,
-            boolean isKnownStopped,
-            Consumer<String> reporter) {
-        this.config = config;
-        this.admin = admin;
+    ProducerFence(KafkaCluster cluster, String groupId, Consumer<String> reporter) {
+        this.cluster = cluster;
+        admin = cluster.getAdmin();
         this.groupId = groupId;
-        this.outputTopic = outputTopic;
-        this.isKnownStopped = isKnownStopped;
         this.reporter = reporter;
     }
 
     /** Tells the operator, while the old system still runs, if {@link #pollFence} would refuse. */
-    void reportGap() {
-        String gap = isKnownStopped
-                ? null
-                : findProducers(describeTopic(outputTopic)).gap();
+    void reportGap(String outputTopic) {
+        String gap = findProducers(describeTopic(outputTopic)).gap();
         if (gap != null) {
             reporter.accept(describeRefusal(gap));
         }
@@ -94,18 +85,18 @@ final class ProducerFence {
      *
      * @throws ConfigurationException if the old system is not known to have stopped, and can have an unfenced producer
      */
-    boolean pollFence() {
-        InputOffsets output = describeTopic(outputTopic);
+    boolean pollFence(String outputTopic, boolean isKnownStopped) {
+        TopicView output = describeTopic(outputTopic);
         if (outputEnds == null) {
-            fenceProducers(findProducers(output));
-            outputEnds = output.fetchOffsets(OffsetSpec.latest());
+            fenceProducers(findProducers(output), isKnownStopped);
+            outputEnds = output.fetchOffsets(Cluster.Bound.HIGH_WATERMARK);
         }
         long[] ends = outputEnds;
-        long[] stable = output.fetchOffsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+        long[] stable = output.fetchOffsets(Cluster.Bound.STABLE_OFFSET);
         return IntStream.range(0, ends.length).allMatch(index -> stable[index] >= ends[index]);
     }
 
-    private void fenceProducers(OldProducers producers) {
+    private void fenceProducers(OldProducers producers, boolean isKnownStopped) {
         SortedSet<String> ids = producers.transactionalIds();
         String gap = producers.gap();
         if (!ids.isEmpty()) {
@@ -126,15 +117,16 @@ final class ProducerFence {
                 + ". Once every process of the old system has ended, start this command again with --old-system-stopped";
     }
 
-    private OldProducers findProducers(InputOffsets output) {
+    private OldProducers findProducers(TopicView output) {
         Set<Long> outputWriters = listProducerIds(output::listPartitions);
         Set<Long> offsetWriters = listProducerIds(() -> List.of(findOffsetsPartition()));
-        Set<String> topics = ClusterAdmin.getResult(admin.listTopics().names());
+        Set<String> topics = cluster.listTopics().keySet();
         List<String> groupIds = ClusterAdmin.getResult(admin.listGroups().valid()).stream()
                 .map(GroupListing::groupId)
                 .toList();
         List<TransactionListing> listings = ClusterAdmin.listAllTransactions(admin).stream()
                 .filter(listing -> !isSession(listing.transactionalId(), topics))
+                .filter(listing -> !listing.transactionalId().endsWith(STATE_FLAG_SUFFIX))
                 .toList();
         Predicate<TransactionListing> isOld = listing -> groupProducerIds.contains(listing.producerId())
                 || isOldProducer(
@@ -160,18 +152,47 @@ final class ProducerFence {
         if (!unidentified.isEmpty()) {
             return new OldProducers(
                     old,
-                    "the transactional IDs " + unidentified + " write topic " + outputTopic
+                    "the transactional IDs " + unidentified + " write topic " + output.name()
                             + ", but can be another system's");
         }
 
+        List<String> silentIds = listSilentIds(
+                listings.stream()
+                        .filter(listing -> !isOld.test(listing)
+                                && !namesOtherGroup(listing.transactionalId(), groupId, groupIds)
+                                && !offsetWriters.contains(listing.producerId()))
+                        .toList(),
+                topics);
+        if (!silentIds.isEmpty()) {
+            return new OldProducers(
+                    old, "the transactional IDs " + silentIds + " have no visible write, so they can be its producers");
+        }
         return new OldProducers(
                 old, old.isEmpty() && hasRecords(output) ? "no transactional ID of it is visible" : null);
     }
 
+    /** Returns those of {@code candidates} that have written neither offsets nor one of {@code topics}, so that nothing shows their system. */
+    private List<String> listSilentIds(List<TransactionListing> candidates, Set<String> topics) {
+        List<TransactionListing> silent = new ArrayList<>(candidates);
+        for (Iterator<String> names =
+                        Stream.concat(Stream.of(OFFSETS_TOPIC), topics.stream()).iterator();
+                names.hasNext() && !silent.isEmpty(); ) {
+            String name = names.next();
+            Set<Long> writers = listProducerIds(
+                    () -> cluster.findTopic(name).map(TopicView::listPartitions).orElse(List.of()));
+            silent.removeIf(listing -> writers.contains(listing.producerId()));
+        }
+        return silent.stream().map(TransactionListing::transactionalId).sorted().toList();
+    }
+
+    private static boolean namesOtherGroup(String id, String groupId, List<String> groupIds) {
+        return groupIds.stream().anyMatch(other -> id.startsWith(other) && !groupId.startsWith(other));
+    }
+
     /** A task that waits or replays writes only markers to {@code output}. */
-    private boolean hasRecords(InputOffsets output) {
-        long[] ends = output.fetchOffsets(OffsetSpec.latest());
-        try (Log log = KafkaLog.connect(config, config.getApplicationId())) {
+    private boolean hasRecords(TopicView output) {
+        long[] ends = output.fetchOffsets(Cluster.Bound.HIGH_WATERMARK);
+        try (Log log = cluster.openLog(cluster.getApplicationId())) {
             for (TopicPartition partition : output.listPartitions()) {
                 for (var batches = new BatchIterator(log, partition, 0, ends[partition.partition()]);
                         batches.hasNext(); ) {
@@ -193,7 +214,7 @@ final class ProducerFence {
                 .put(name)
                 .array();
         int fieldEnd = Short.BYTES + field.length;
-        try (Log log = KafkaLog.connect(config, config.getApplicationId())) {
+        try (Log log = cluster.openLog(cluster.getApplicationId())) {
             long endOffset = log.getOffsets(partition).join().end();
             BatchIterator batches = new BatchIterator(log, partition, scannedOffset, endOffset);
             while (batches.hasNext()) {
@@ -234,9 +255,7 @@ final class ProducerFence {
         if (hasPrefix && STREAMS_SUFFIX.matcher(id.substring(groupId.length())).matches()) {
             return true;
         }
-        boolean namesOtherGroup =
-                groupIds.stream().anyMatch(other -> id.startsWith(other) && !groupId.startsWith(other));
-        return writesOutput && !namesOtherGroup && (hasPrefix || writesOffsets);
+        return writesOutput && !namesOtherGroup(id, groupId, groupIds) && (hasPrefix || writesOffsets);
     }
 
     /** Returns no ID without the ACL Read on the partitions. */
@@ -254,10 +273,7 @@ final class ProducerFence {
         }
     }
 
-    private InputOffsets describeTopic(String name) {
-        return new InputOffsets(
-                admin,
-                ClusterAdmin.getResult(
-                        admin.describeTopics(List.of(name)).topicNameValues().get(name)));
+    private TopicView describeTopic(String name) {
+        return TopicView.requireTopic(cluster, name, "check --output");
     }
 }

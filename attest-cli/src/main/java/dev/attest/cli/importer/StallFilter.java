@@ -1,7 +1,9 @@
 package dev.attest.cli.importer;
 
+import dev.attest.cli.status.StatusSource;
 import dev.attest.runtime.Stall;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,5 +24,17 @@ final class StallFilter {
             return false;
         }
         return !stalledPartitions.add(partition) || !ROUTINE_CAUSES.contains(stall.cause());
+    }
+
+    /** Describes a task that is not running or is stalled. */
+    Optional<String> describeStalledTask(StatusSource status) {
+        // Every task must pass the filter, which has state.
+        var stalled = status.readStatus().tasks().stream()
+                .filter(task -> isStalled(task.partition(), task.stall()) || !task.isRunning())
+                .toList();
+        return stalled.stream()
+                .findFirst()
+                .map(task -> "task " + task.partition() + " is " + task.phase()
+                        + (task.stall() == null ? "" : ": " + task.stall().detail()));
     }
 }

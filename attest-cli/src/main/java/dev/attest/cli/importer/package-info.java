@@ -1,4 +1,4 @@
-/** The {@code attest import} command: loads existing payment IDs and totals through the normal commit path. */
+/** The commands {@code import}, {@code export} and {@code cutover}, and their Kafka clients. */
 @NullMarked
 package dev.attest.cli.importer;
 

@@ -2,7 +2,8 @@ package dev.attest.cli.recover;
 
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
-import dev.attest.cli.importer.Successors;
+import dev.attest.cli.importer.KafkaCluster;
+import dev.attest.migration.Successors;
 import dev.attest.program.RecordId;
 import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.DamagedLog;
@@ -128,8 +129,10 @@ public final class RecoverCommand implements Callable<Integer> {
                     requireNoSuccessor(log);
                     List<Integer> halted = log.selectHalted(partitions);
                     if (!isDryRun) {
-                        Successors.releaseOrphanedFence(
-                                connection, log.getTopics().applicationId());
+                        try (KafkaCluster cluster = new KafkaCluster(connection)) {
+                            Successors.releaseOrphanedFence(
+                                    cluster, log.getTopics().applicationId(), System.out::println);
+                        }
                     }
                     Resume.clearHalts(log, halted, policy);
                 }
@@ -174,7 +177,9 @@ public final class RecoverCommand implements Callable<Integer> {
     }
 
     private Optional<String> describeReplacement(DamagedLog log) {
-        return Successors.describeReplacement(connection, log.getTopics().applicationId());
+        try (KafkaCluster cluster = new KafkaCluster(connection)) {
+            return Successors.describeReplacement(cluster, log.getTopics().applicationId());
+        }
     }
 
     private Path getApplicationDirectory(DamagedLog log) {

@@ -5,6 +5,7 @@ import dev.attest.api.Application;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.importer.GroupStart;
+import dev.attest.cli.importer.RetiredInputMonitor;
 import dev.attest.payments.Payments;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ final class HandoverOptions {
         if (groupStart != null) {
             groupStart.startThread(/* startsTasks= */ !awaitsCutover, isOldSystemStopped, job.outputTopic, worker);
         }
+        RetiredInputMonitor.startThread(connection, job.inputTopic, worker);
         return worker;
     }
 }

@@ -75,6 +75,8 @@ class CutoverIT {
             List<String> command = createCutoverCommand("switch", job, snapshot, "--start-from-group=old");
             assertThat(CommandResult.runCommand("", command).requireExitCode(2)).contains("run 'attest import'");
             snapshot.importInto(cluster, job.getApplicationId(), job.getInputTopic());
+            command.add("--imports");
+            snapshot.listFiles("").forEach(file -> command.add(file.toString()));
 
             ChildProcess cutover = cluster.startProcess("cutover-1", command, Map.of());
             waitForLog(cutover, "Stop the old system now");

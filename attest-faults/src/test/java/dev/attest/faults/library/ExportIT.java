@@ -148,7 +148,7 @@ class ExportIT {
             target.waitForVerdicts();
             target.sendEvents(20_000);
             before.importInto(otherCluster, target.getApplicationId(), target.getInputTopic());
-            target.runCommand("cutover", "--input=" + target.getInputTopic(), "--from-beginning")
+            target.runCommand("cutover", "--input=" + target.getInputTopic(), "--from-beginning", "--old-input-drained")
                     .requireExitCode(0);
 
             assertThat(readResults(otherCluster, target, 20_000))

@@ -94,7 +94,9 @@ class ExportSourceIT {
             application.importTotals("m,EUR,1000,1").requireExitCode(0);
             assertThat(runExport(application).requireExitCode(1)).contains("Export after 'attest cutover'");
 
-            application.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            application
+                    .runCommand("cutover", "--from-beginning", "--no-imports")
+                    .requireExitCode(0);
             runExport(application).requireExitCode(0);
         }
     }

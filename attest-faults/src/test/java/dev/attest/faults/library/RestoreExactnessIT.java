@@ -4,7 +4,6 @@ import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -233,7 +232,6 @@ class RestoreExactnessIT {
     }
 
     @Test
-    @KnownBug("Application aborted has continued to offset")
     void abortedRecordsOfADeletedInputDoNotOutdateTheBackup() throws IOException {
         try (var source = new MigratingApplication(cluster, directory, "aborted", "aborted", 1);
                 var target = new MigratingApplication(cluster, directory, "current", "current", 1)) {
@@ -249,7 +247,11 @@ class RestoreExactnessIT {
             ClusterAdmin.getResult(
                     cluster.getAdmin().deleteTopics(List.of("aborted-input")).all());
 
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+                    .contains("--old-input-drained")
+                    .doesNotContain("has continued");
+            target.runCommand("cutover", "--from-beginning", "--old-input-drained")
+                    .requireExitCode(0);
         }
     }
 

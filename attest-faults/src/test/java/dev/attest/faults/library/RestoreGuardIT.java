@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
-import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.payments.ImportBatch;
@@ -306,12 +305,14 @@ class RestoreGuardIT {
             Path file = Files.writeString(directory.resolve("partial.csv"), validRows + "m,b,yesterday\n");
             target.importFiles(List.of(file)).requireExitCode(2);
 
-            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+            assertThat(target.runCommand("cutover", "--from-beginning", "--imports=" + file)
+                            .requireExitCode(2))
                     .contains("partial.csv");
 
             Files.writeString(file, validRows + "m,b,1700000000000\n");
             target.importFiles(List.of(file)).requireExitCode(0);
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning", "--imports=" + file)
+                    .requireExitCode(0);
             target.sendPayment(null, "m", "b", 1);
             assertThat(target.readResults(1).get(0)).contains("duplicate");
         }
@@ -337,14 +338,14 @@ class RestoreGuardIT {
                     .contains("Abandoned 2 ");
             Files.writeString(missing, "merchant_id,payment_id,timestamp_ms\nm,a,1700000000000\n");
             target.importFiles(List.of(missing)).requireExitCode(0);
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning", "--imports=" + missing)
+                    .requireExitCode(0);
             target.sendPayment(null, "m", "a", 1);
             assertThat(target.readResults(1).get(0)).contains("duplicate");
         }
     }
 
     @Test
-    @KnownBug("exit code of a cut-over without the snapshot")
     void importThatNeverReachesTheApplicationBlocksTheCutover() throws IOException {
         try (var target = new MigratingApplication(cluster, directory, "unreached", "unreached", 1)) {
             target.startWorker("--await-cutover");
@@ -355,6 +356,18 @@ class RestoreGuardIT {
             assertThat(target.runCommand("cutover", "--from-beginning").exitCode())
                     .as("exit code of a cut-over without the snapshot")
                     .isNotZero();
+            assertThat(target.runCommand("cutover", "--from-beginning", "--imports=" + file)
+                            .requireExitCode(2))
+                    .contains("are not imported", "unreached.csv");
+
+            // A file of another machine is identified by its path.
+            target.importFiles(List.of(file)).requireExitCode(0);
+            Files.delete(file);
+            assertThat(target.runCommand("cutover", "--from-beginning", "--imports", file.toString(), "other.csv")
+                            .requireExitCode(2))
+                    .contains("1 file(s)", "other.csv");
+            target.runCommand("cutover", "--from-beginning", "--imports=" + file)
+                    .requireExitCode(0);
         }
     }
 
@@ -368,13 +381,15 @@ class RestoreGuardIT {
             target.importFiles(List.of(file)).requireExitCode(2);
             Files.writeString(file, header + "other,unrelated,1700000000000");
             target.importFiles(List.of(file)).requireExitCode(0);
-            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+            assertThat(target.runCommand("cutover", "--from-beginning", "--imports=" + file)
+                            .requireExitCode(2))
                     .contains(file.toString(), "--abandon");
 
             Files.writeString(file, header + "m,first,1700000000000");
             target.importFiles(List.of(file)).requireExitCode(0);
             target.importFiles(List.of(file), "--abandon").requireExitCode(0);
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning", "--imports=" + file)
+                    .requireExitCode(0);
             target.sendPayment(0, "m", "first", 100);
             assertThat(target.readResults(1).get(0)).contains("duplicate");
         }
@@ -413,7 +428,8 @@ class RestoreGuardIT {
             target.importFiles(List.of(file)).requireExitCode(0);
             assertThat(target.importFiles(List.of(file), "--abandon").requireExitCode(0))
                     .contains("Abandoned 1 ");
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning", "--imports=" + file)
+                    .requireExitCode(0);
             target.sendPayment(null, "m", "a", 1);
             assertThat(target.readResults(1).get(0)).contains("\"total_minor\":501,");
         }

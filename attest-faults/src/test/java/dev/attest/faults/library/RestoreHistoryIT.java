@@ -202,7 +202,7 @@ class RestoreHistoryIT {
             assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
                     .contains("has the offsets 1 to 2", "--positions");
             Path positions = Files.writeString(directory.resolve("starts.csv"), "partition,next_offset\n0,1\n");
-            target.runCommand("cutover", "--old-system-stopped", "--positions=" + positions)
+            target.runCommand("cutover", "--old-system-stopped", "--positions=" + positions, "--no-imports")
                     .requireExitCode(0);
             assertThat(target.readResults(1).get(0)).contains("\"total_minor\":1010,");
         }
@@ -241,7 +241,7 @@ class RestoreHistoryIT {
             assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
                     .contains("unsent.csv");
             target.importFiles(List.of(ids)).requireExitCode(0);
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning", "--imports=" + ids).requireExitCode(0);
         }
     }
 

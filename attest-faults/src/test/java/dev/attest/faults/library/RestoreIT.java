@@ -125,7 +125,8 @@ class RestoreIT {
         try (var target = new MigratingApplication(cluster, directory, "former", "former", 2)) {
             target.startWorker("--await-cutover");
             String output = target.importFiles(backup.listFiles("")).requireExitCode(0);
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            target.runCommand("cutover", "--from-beginning", "--old-input-drained")
+                    .requireExitCode(0);
 
             target.sendPayment(null, "m0", "1.2E+17", 1);
             assertThat(target.readResults(1).get(0)).contains("duplicate", "\"total_minor\":1205,\"payment_count\":4,");

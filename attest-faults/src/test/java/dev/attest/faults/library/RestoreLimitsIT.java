@@ -4,7 +4,6 @@ import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -39,7 +38,6 @@ class RestoreLimitsIT {
     }
 
     @Test
-    @KnownBug("total after a late payment to the old input")
     void paymentToTheOldInputAfterTheCutoverIsCounted() throws IOException {
         try (var source = createApplication("retired", "retired");
                 var target = createApplication("moved", "moved")) {
@@ -48,17 +46,24 @@ class RestoreLimitsIT {
             source.stopWorker();
             target.runCommand("cutover", "--from-beginning").requireExitCode(0);
             source.sendPayment(0, "m", "second", 10);
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .untilAsserted(() ->
+                            assertThat(target.readWorkerLog()).contains("HALT", "retired-input-0 from offset 1 to 2"));
+
+            target.stopWorker();
+            target.sendPayment(0, "m", "second", 10);
+            target.runRecover("resume");
+            target.startWorker();
             target.sendPayment(0, "m", "third", 1);
 
-            assertThat(target.readResults(1).get(0))
+            assertThat(target.readResults(2).get(1))
                     .as("total after a late payment to the old input")
                     .contains("\"total_minor\":111,");
         }
     }
 
     @Test
-    @KnownBug("total after an unread payment on another cluster")
-    void unreadPaymentOnAnotherClusterIsCounted(@TempDir Path otherDirectory) throws IOException {
+    void inputOnAnotherClusterNeedsAConfirmationOrAnAcceptedLoss(@TempDir Path otherDirectory) throws IOException {
         try (var otherCluster = MigratingApplication.startCluster(otherDirectory);
                 var source = new MigratingApplication(otherCluster, otherDirectory, "remote", "remote", 1);
                 var target = createApplication("local", "local")) {
@@ -66,12 +71,16 @@ class RestoreLimitsIT {
             restoreFirstPayment(source, target);
             source.stopWorker();
             source.sendPayment(0, "m", "second", 10);
-            target.runCommand("cutover", "--from-beginning").requireExitCode(0);
+            String refusal = target.runCommand("cutover", "--from-beginning", "--accept=0")
+                    .requireExitCode(2);
+            assertThat(refusal).contains("lacks the exported input", "--old-input-drained");
+
+            target.sendPayment(0, "m", "second", 10);
+            String hash = refusal.replaceAll("(?s).*--accept (\\w+).*", "$1");
+            target.runCommand("cutover", "--from-beginning", "--accept=" + hash).requireExitCode(0);
             target.sendPayment(0, "m", "third", 1);
 
-            assertThat(target.readResults(1).get(0))
-                    .as("total after an unread payment on another cluster")
-                    .contains("\"total_minor\":111,");
+            assertThat(target.readResults(2).get(1)).contains("\"total_minor\":111,");
         }
     }
 
@@ -290,7 +299,8 @@ class RestoreLimitsIT {
             ClusterAdmin.getResult(
                     cluster.getAdmin().deleteTopics(List.of("outdated-input")).all());
 
-            assertThat(target.runCommand("cutover", "--from-beginning").requireExitCode(2))
+            assertThat(target.runCommand("cutover", "--from-beginning", "--old-input-drained")
+                            .requireExitCode(2))
                     .contains("Application outdated has continued to offset 2");
             target.sendPayment(0, "m", "second", 10);
             target.runCommand("cutover", "--from-beginning", "--skip-results").requireExitCode(0);
@@ -375,7 +385,6 @@ class RestoreLimitsIT {
     }
 
     @Test
-    @KnownBug("total after a longer window")
     void longerWindowAfterAKilledCutoverChangesNoReplayedPayment() throws IOException {
         Path smallFetches = Files.writeString(
                 directory.resolve("window-fetches.properties"), "consumer.max.partition.fetch.bytes=32768\n");

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.ChildProcess;
@@ -65,15 +64,16 @@ class TakeoverIT {
 
     @Test
     void commitOfAnUnidentifiedProducerHaltsTheTask() {
-        try (var application = new MigratingApplication(cluster, directory, "monitored", "monitored", 1);
-                var old = application.beginTransaction("unrelated-name")) {
+        try (var application = new MigratingApplication(cluster, directory, "monitored", "monitored", 1)) {
             application.sendPayment(null, "m", "a", 1);
             commitPlainOffset("unfenced", application, 1);
             application.sendPayment(null, "m", "b", 1);
             application.startWorker("--start-from-group=unfenced");
             assertThat(application.readResults(1)).hasSize(1);
 
-            commitOffset(old, "unfenced", application, 2);
+            try (var old = application.beginTransaction("unrelated-name")) {
+                commitOffset(old, "unfenced", application, 2);
+            }
             await().atMost(MigratingApplication.TIMEOUT)
                     .untilAsserted(() ->
                             assertThat(application.readWorkerLog()).contains("HALT", "after the handover at offset 1"));
@@ -88,13 +88,33 @@ class TakeoverIT {
 
     @Test
     void producerThatHasOnlySentOffsetsCommitsNoDuplicate() {
-        assertNoDuplicate("duplicated", /* hasCommitted= */ true);
+        assertNoDuplicate("duplicated");
     }
 
     @Test
-    @KnownBug("results of the payment after the handover")
-    void producerThatHasWrittenNothingCommitsNoDuplicate() {
-        assertNoDuplicate("traceless", /* hasCommitted= */ false);
+    void producerThatHasWrittenNothingCommitsNoDuplicate() throws Exception {
+        try (var application = new MigratingApplication(cluster, directory, "traceless", "traceless", 1);
+                var old = application.beginTransaction("unidentified-traceless")) {
+            application.sendPayment(null, "m", "a", 1);
+            old.abortTransaction();
+            commitPlainOffset("former-traceless", application, 1);
+            application.sendPayment(null, "m", "b", 1);
+            application.startWorker("--start-from-group=former-traceless");
+            await().atMost(MigratingApplication.TIMEOUT)
+                    .untilAsserted(() -> assertThat(application.readWorkerLog())
+                            .containsAnyOf("[unidentified-traceless] have no visible write", "new tasks start at its"));
+
+            old.beginTransaction();
+            old.send(new ProducerRecord<>("traceless-output", "m", "b")).get();
+            commitOffset(old, "former-traceless", application, 2);
+            application.sendPayment(null, "m", "c", 1);
+
+            assertThat(application.readResults(2))
+                    .as("results of the payments after the handover")
+                    .satisfiesExactly(
+                            first -> assertThat(first).isEqualTo("b"),
+                            second -> assertThat(second).contains("\"offset\":2"));
+        }
     }
 
     @Test
@@ -136,17 +156,12 @@ class TakeoverIT {
         }
     }
 
-    private static void assertNoDuplicate(String name, boolean hasCommitted) {
+    private static void assertNoDuplicate(String name) {
         String groupId = "former-" + name;
         try (var application = new MigratingApplication(cluster, directory, name, name, 1);
                 var old = application.beginTransaction("unidentified-" + name)) {
             application.sendPayment(null, "m", "a", 1);
-            if (hasCommitted) {
-                commitOffset(old, groupId, application, 1);
-            } else {
-                old.abortTransaction();
-                commitPlainOffset(groupId, application, 1);
-            }
+            commitOffset(old, groupId, application, 1);
             application.sendPayment(null, "m", "b", 1);
             application.startWorker("--start-from-group=" + groupId);
             assertThat(application.readResults(1)).hasSize(1);
@@ -280,7 +295,11 @@ class TakeoverIT {
         Path positions = Files.writeString(
                 directory.resolve(name + "-positions.csv"),
                 "partition,next_offset\n" + selectPartition() + ",1\n" + (1 - selectPartition()) + ",0\n");
-        return application.createCommand("cutover", "--positions=" + positions, "--start-from-group=old-" + name);
+        return application.createCommand(
+                "cutover",
+                "--positions=" + positions,
+                "--start-from-group=old-" + name,
+                "--imports=" + directory.resolve(name + ".csv"));
     }
 
     /** Runs {@code command} beside a member of the old group, until it says whether to stop that. Then ends both. */

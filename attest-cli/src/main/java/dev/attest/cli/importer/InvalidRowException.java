@@ -1,8 +1,0 @@
-package dev.attest.cli.importer;
-
-/** A row that cannot be imported. The message does not have the line number. */
-final class InvalidRowException extends Exception {
-    InvalidRowException(String message) {
-        super(message, null, false, false);
-    }
-}

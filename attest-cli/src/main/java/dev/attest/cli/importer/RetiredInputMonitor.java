@@ -1,0 +1,80 @@
+package dev.attest.cli.importer;
+
+import dev.attest.RunningWorker;
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.execution.HandoverState;
+import dev.attest.migration.ApplicationTasks;
+import dev.attest.migration.RetiredInput;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.store.InputProgress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the application's {@link RetiredInput} while this worker runs task 0. It ends if there is none. */
+public final class RetiredInputMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(RetiredInputMonitor.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration RETRY_INTERVAL = Duration.ofMinutes(1);
+
+    private final ConnectionOptions connection;
+    private final String inputTopic;
+    private final RunningWorker worker;
+
+    private RetiredInputMonitor(ConnectionOptions connection, String inputTopic, RunningWorker worker) {
+        this.connection = connection;
+        this.inputTopic = inputTopic;
+        this.worker = worker;
+    }
+
+    public static void startThread(ConnectionOptions connection, String inputTopic, RunningWorker worker) {
+        Thread thread =
+                new Thread(new RetiredInputMonitor(connection, inputTopic, worker)::runLoop, "attest-retired-input");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private void runLoop() {
+        for (boolean isFinished = false; !isFinished; ) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            try {
+                isFinished = runsFirstTask() && monitorInput();
+            } catch (RuntimeException e) {
+                LOG.warn("Cannot check whether a former input has received payments: {}", e.toString());
+                LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+            }
+        }
+    }
+
+    /** Returns whether the application needs no further check. A cut-over writes the record before any task takes over. */
+    private boolean monitorInput() {
+        try (KafkaCluster cluster = new KafkaCluster(connection)) {
+            try (ChangelogSource changelog = cluster.openChangelog(cluster.getApplicationId())) {
+                InputProgress progress = InputProgress.INITIAL;
+                while (progress.equals(InputProgress.INITIAL)
+                        || !HandoverState.fromProgress(progress, inputTopic).isFinal()) {
+                    LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+                    if (!runsFirstTask()) {
+                        return false;
+                    }
+                    progress = ApplicationTasks.readLastProgress(changelog, 0);
+                }
+                if (HandoverState.fromProgress(progress, inputTopic).equals(HandoverState.NONE)) {
+                    return true;
+                }
+            }
+            Optional<RetiredInput> retired = RetiredInput.findRecord(cluster, cluster.getApplicationId());
+            while (retired.isPresent() && runsFirstTask()) {
+                retired = retired.get().haltAffectedTasks(cluster, cluster.getApplicationId());
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+            return retired.isEmpty();
+        }
+    }
+
+    private boolean runsFirstTask() {
+        return OldGroupMonitor.streamRunningTasks(worker).anyMatch(task -> task == 0);
+    }
+}

@@ -1,0 +1,360 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.config.ConfigurationException;
+import dev.attest.execution.InputPhase;
+import dev.attest.faults.simulation.MigrationFixture.Job;
+import dev.attest.log.PublishedOffset;
+import dev.attest.migration.Cluster;
+import dev.attest.migration.Cutover;
+import dev.attest.migration.CutoverRequest;
+import dev.attest.migration.OldSystem;
+import dev.attest.migration.Reset;
+import dev.attest.migration.RetiredInput;
+import dev.attest.migration.TopicView;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.ImportContent;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs export, import, cut-over and reset on the simulated cluster, and compares every result with a sequential model. */
+class MigrationSimulationTest {
+    private enum Procedure {
+        RESTORE,
+        RESTORE_WITH_GROUP,
+        RESTORE_TO_NEW_OUTPUT,
+        NEW_INPUT,
+        FOREIGN_SNAPSHOT
+    }
+
+    /** A group without members or producers to fence, like that of an attest application. */
+    private record MemberlessGroup(Cluster cluster) implements OldSystem {
+        @Override
+        public String getGroupId() {
+            return "old";
+        }
+
+        @Override
+        public void reportFenceGap(String outputTopic) {}
+
+        @Override
+        public Optional<Map<Integer, Long>> pollFinalOffsets(@Nullable String outputTopic, boolean isKnownStopped) {
+            return Optional.of(TopicView.requireInput(cluster, "input").fetchGroupOffsets("old"));
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private MigrationFixture fixture;
+
+    @BeforeEach
+    void createFixture() {
+        fixture = new MigrationFixture(1, directory);
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("migration.seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void resultsAreExactAfterKillsOfCommandsAndWorkers(long seed) {
+        fixture = new MigrationFixture(seed, directory);
+        fixture.enableKills();
+        Procedure procedure = Procedure.values()[(int) (seed % Procedure.values().length)];
+        int taskCount = 1 + fixture.scheduler.getRandom().nextInt(3);
+        switch (procedure) {
+            case FOREIGN_SNAPSHOT -> takeOverForeignSystem(taskCount);
+            case NEW_INPUT -> moveToNewInput(taskCount);
+            default -> restoreBackup(procedure, taskCount);
+        }
+    }
+
+    private void restoreBackup(Procedure procedure, int taskCount) {
+        Job old = startOldJob(taskCount);
+        Path positions = old.exportState();
+        Set<MigrationFixture.ExpectedResult> exported = Set.copyOf(fixture.expectedResults);
+        boolean hasNewOutput = procedure == Procedure.RESTORE_TO_NEW_OUTPUT;
+        Job next = fixture.new Job("new", "input", hasNewOutput ? "new-output" : "output", taskCount, true);
+        // The old application keeps running, so only the fence stops it.
+        Runnable stopDisturbances = startDisturbances(next);
+        next.importBackup(positions);
+        fixture.runCommand(
+                createCutover(createRequest(next, positions, null), procedure == Procedure.RESTORE_WITH_GROUP));
+        assertThat(next.readPhases()).containsOnly(InputPhase.Kind.LIVE);
+        stopDisturbances.run();
+
+        fixture.assertResults("output", result -> true);
+        if (hasNewOutput) {
+            fixture.assertResults("new-output", result -> !exported.contains(result));
+        }
+        old.killWorker();
+        fixture.runCommand(cluster -> new Reset(cluster, "old", null, true).resetApplication(false));
+        assertThat(fixture.cluster.listPartitions())
+                .noneMatch(partition -> partition.getName().topic().startsWith("old-"));
+    }
+
+    private void moveToNewInput(int taskCount) {
+        Path positions = startOldJob(taskCount).exportState();
+        Job next = fixture
+        .new Job(
+                "new",
+                "new-input",
+                "new-output",
+                1 + fixture.scheduler.getRandom().nextInt(4),
+                true);
+        Runnable stopDisturbances = startDisturbances(next);
+        next.importBackup(positions);
+        fixture.runCommand(createCutover(createRequest(next, null, null), false));
+        stopDisturbances.run();
+
+        fixture.assertResults("new-output", result -> result.partition().topic().equals("new-input"));
+    }
+
+    private void takeOverForeignSystem(int taskCount) {
+        Job next = fixture.new Job("new", "input", "output", taskCount, true);
+        fixture.sendPayments("input", 60);
+        List<Path> files = fixture.writeSnapshot();
+        Path positions = writeEndPositions();
+        fixture.sendPayments("input", 60);
+        Set<MigrationFixture.ExpectedResult> foreign = Set.copyOf(fixture.expectedResults);
+        fixture.listPartitions("input")
+                .forEach(partition -> fixture.cluster
+                        .getGroupOffsets("old")
+                        .put(
+                                partition.getName(),
+                                new PublishedOffset(partition.getOffsets().end(), "")));
+        Runnable stopDisturbances = startDisturbances(next);
+        next.importFiles(files);
+        fixture.runCommand(createCutover(createRequest(next, positions, files), true));
+        stopDisturbances.run();
+
+        fixture.assertResults("output", result -> !foreign.contains(result));
+    }
+
+    @Test
+    void workersFinishAKilledCutoverWithItsWindow() {
+        Job next = fixture.new Job("new", "input", "new-output", 1, true);
+        Path positions = startOldJob(1).exportState();
+        Set<MigrationFixture.ExpectedResult> exported = Set.copyOf(fixture.expectedResults);
+        assertThat(next.readPhases()).containsOnly(InputPhase.Kind.HELD);
+        next.importBackup(positions);
+        assertThat(next.readPhases()).containsOnly(InputPhase.Kind.LOADING);
+        fixture.sendPayments("input", 300);
+        AtomicBoolean hasFinalHandover = new AtomicBoolean();
+        fixture.cluster.addListener((sessionId, records) -> {
+            if (records.stream()
+                    .anyMatch(record ->
+                            record.topic().equals("new-import") && ImportContent.hasFinalHandover(record.value()))) {
+                hasFinalHandover.set(true);
+                next.killWorker();
+            }
+        });
+        assertThat(fixture.tryCommand(
+                        createCutover(createRequest(next, positions, null), false), isWrite -> hasFinalHandover.get()))
+                .isFalse();
+        assertThat(next.readPhases()).containsOnly(InputPhase.Kind.REPLAYING);
+
+        next.restartWorker(Duration.ofDays(30));
+
+        fixture.assertResults("new-output", result -> !exported.contains(result));
+        assertThat(next.readPhases()).containsOnly(InputPhase.Kind.LIVE);
+    }
+
+    @Test
+    void cutoverFinishesAHandoverThatBeganWithoutAPlan() {
+        Job next = fixture.new Job("new", "input", "output", 2, true);
+        fixture.sendPayments("input", 40);
+        // Release 0.3.0 sent these records. Its command was killed between the takeovers of the two tasks.
+        for (int task = 0; task < 2; task++) {
+            ImportBatch batch = new ImportBatch();
+            batch.addHandover(0, 5, task == 0, 0);
+            fixture.cluster.append(new ProducerRecord<>("new-import", task, 0L, null, batch.toByteArray()));
+            fixture.cluster.getGroupOffsets("old").put(new TopicPartition("input", task), new PublishedOffset(5, ""));
+        }
+
+        fixture.runCommand(createCutover(createRequest(next, null, null), true));
+
+        fixture.assertResults("output", result -> result.offset() >= 5);
+    }
+
+    @Test
+    void cutoverNeedsEveryExpectedImport() {
+        Job next = fixture.new Job("new", "input", "output", 1, true);
+        fixture.sendPayments("input", 10);
+        List<Path> files = fixture.writeSnapshot();
+        Path positions = writeEndPositions();
+        next.importFiles(files.subList(0, 1));
+
+        assertRefusal(createRequest(next, positions, null), "--no-imports");
+        assertRefusal(createRequest(next, positions, files), "totals.csv");
+    }
+
+    @Test
+    void latePaymentInTheRetiredInputHaltsOnlyTheTasksOfItsMerchant() {
+        Path positions = startOldJob(2).exportState();
+        Job next = fixture.new Job("new", "new-input", "new-output", 4, true);
+        next.importBackup(positions);
+        fixture.runCommand(createCutover(createRequest(next, null, null), false));
+        MigrationFixture.Command check =
+                cluster -> RetiredInput.findRecord(cluster, "new").orElseThrow().haltAffectedTasks(cluster, "new");
+        fixture.abortRecord(new ProducerRecord<>("input", 0, null, new byte[0]));
+        fixture.scheduler.runFor(1_000);
+        fixture.runCommand(check);
+        assertThat(next.readHalts()).isEmpty();
+
+        long offset = fixture.cluster.append(new ProducerRecord<>("input", 1, null, new byte[0]));
+        fixture.runCommand(check);
+
+        assertThat(next.readHalts())
+                .containsOnlyKeys(1, 3)
+                .allSatisfy((task, reason) ->
+                        assertThat(reason).contains("input-1 from offset " + offset + " to " + (offset + 1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedInputOutdatesTheBackupOnlyIfPaymentsFollowedIt(boolean hasPayments) {
+        Job old = startOldJob(1);
+        Job next = fixture.new Job("new", "new-input", "new-output", 1, true);
+        next.importBackup(old.exportState());
+        fixture.sendPayments("input", hasPayments ? 10 : 0);
+        for (int count = 0; count < 20; count++) {
+            fixture.abortRecord(new ProducerRecord<>("input", 0, null, new byte[0]));
+            fixture.scheduler.runFor(1_000);
+        }
+        old.killWorker();
+        fixture.cluster.deleteTopic("input");
+        var drained = new CutoverRequest("new", "new-input", null, null, true, true, Set.of(), Set.of());
+
+        assertRefusal(createRequest(next, null, null), hasPayments ? "has continued" : "--old-input-drained");
+        if (hasPayments) {
+            assertRefusal(drained, "has continued");
+        } else {
+            fixture.runCommand(createCutover(drained, false));
+        }
+    }
+
+    @Test
+    void hashAcceptsOnlyThePrintedLoss() {
+        Job next = fixture.new Job("new", "new-input", "new-output", 1, true);
+        next.importBackup(startOldJob(1).exportState());
+        Function<String, CutoverRequest> acceptance = refusal -> new CutoverRequest(
+                "new",
+                "new-input",
+                null,
+                null,
+                true,
+                false,
+                Set.of(),
+                Set.of(refusal.replaceAll("(?s).*--accept (\\w+).*", "$1")));
+        fixture.cluster.append(new ProducerRecord<>("input", 0, null, new byte[0]));
+        String first = assertRefusal(createRequest(next, null, null), "payments that the totals would lack");
+        fixture.cluster.append(new ProducerRecord<>("input", 0, null, new byte[0]));
+
+        String second = assertRefusal(acceptance.apply(first), "payments that the totals would lack");
+
+        fixture.runCommand(createCutover(acceptance.apply(second), false));
+        assertThat(next.readPhases()).containsOnly(InputPhase.Kind.LIVE);
+    }
+
+    @Test
+    void receiptsOfManyFilesWithLongPathsCostLinearChangelogSpace() {
+        Job next = fixture.new Job("new", "input", "output", 1, true);
+        List<Path> files = IntStream.range(0, 500)
+                .mapToObj(index -> fixture.writeFile(
+                        "x".repeat(160) + index + ".csv",
+                        "merchant_id,payment_id,timestamp_ms",
+                        Stream.of("m,p" + index + ",1700000000000")))
+                .toList();
+
+        next.importFiles(files);
+        fixture.runCommand(createCutover(createRequest(next, null, files), false));
+
+        assertThat(fixture.listPartitions("new-changelog").get(0).readCommitted(0).stream()
+                        .filter(record -> record.value() != null)
+                        .mapToLong(record -> record.value().length)
+                        .sum())
+                .isLessThan(20_000L * files.size());
+    }
+
+    private String assertRefusal(CutoverRequest request, String expectedMessage) {
+        return assertThatThrownBy(() -> fixture.runCommand(createCutover(request, false)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining(expectedMessage)
+                .actual()
+                .getMessage();
+    }
+
+    private Job startOldJob(int taskCount) {
+        Job old = fixture.new Job("old", "input", "output", taskCount, false);
+        fixture.sendPayments("input", 60);
+        fixture.assertResults("output", result -> true);
+        return old;
+    }
+
+    private Path writeEndPositions() {
+        return fixture.writeFile(
+                "starts.csv",
+                "partition,next_offset",
+                fixture.listPartitions("input").stream()
+                        .map(partition -> partition.getName().partition() + ","
+                                + partition.getOffsets().end()));
+    }
+
+    /** Sends payments to {@code job} and crashes its worker, until the result is called. */
+    private Runnable startDisturbances(Job job) {
+        AtomicBoolean isStopped = new AtomicBoolean();
+        scheduleDisturbance(job, isStopped);
+        return () -> {
+            isStopped.set(true);
+            fixture.sendPayments(job.input, 40);
+        };
+    }
+
+    private void scheduleDisturbance(Job job, AtomicBoolean isStopped) {
+        fixture.scheduler.schedule(fixture.scheduler.getRandom().nextInt(300), () -> {
+            if (!isStopped.get()) {
+                fixture.sendPayments(job.input, 1);
+                if (fixture.scheduler.drawChance(0.02)) {
+                    job.restartWorker(MigrationFixture.WINDOW);
+                }
+                scheduleDisturbance(job, isStopped);
+            }
+        });
+    }
+
+    private static CutoverRequest createRequest(Job job, @Nullable Path positions, @Nullable List<Path> imports) {
+        return new CutoverRequest(job.id, job.input, positions, imports, true, false, Set.of(), Set.of());
+    }
+
+    private static MigrationFixture.Command createCutover(CutoverRequest request, boolean followsGroup) {
+        return cluster -> Cutover.runCutover(
+                cluster,
+                request,
+                followsGroup ? new MemberlessGroup(cluster) : null,
+                Optional::empty,
+                MigrationFixture.OUTPUT);
+    }
+}

@@ -1,0 +1,176 @@
+package dev.attest.migration;
+
+import dev.attest.config.ConfigurationException;
+import dev.attest.log.Log;
+import dev.attest.payments.ImportLedger;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.store.CommittedRecord;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
+import dev.attest.store.engine.KeyValueReplay;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends records to the tasks of one application, and reads their effect from its changelog. */
+public final class ApplicationTasks implements AutoCloseable {
+    private final Cluster cluster;
+    private final String applicationId;
+    private final TopicView importTopic;
+    private final ChangelogSource changelog;
+    private final ImportSession session;
+
+    /** @param timeout how long the workers may make no progress */
+    ApplicationTasks(Cluster cluster, String applicationId, Duration timeout, PrintWriter output) {
+        this.cluster = cluster;
+        this.applicationId = applicationId;
+        importTopic = ImportSession.requireImportTopic(cluster, applicationId);
+        session = ImportSession.openSession(cluster, applicationId, timeout, output);
+        changelog = cluster.openChangelog(applicationId);
+    }
+
+    /** Returns whether {@code id} is that of a payments application. */
+    public static boolean isApplication(Cluster cluster, String id) {
+        return Applications.isApplication(id, cluster.listTopics().keySet());
+    }
+
+    public static InputProgress readLastProgress(ChangelogSource changelog, int task) {
+        CommittedRecord last = changelog.findLastCommit(task);
+        return last == null ? InputProgress.INITIAL : last.record().getHeader().progress();
+    }
+
+    /** Waits for no task. */
+    List<InputProgress> readLastProgress() {
+        return readTasks(task -> readLastProgress(changelog, task));
+    }
+
+    Cluster getCluster() {
+        return cluster;
+    }
+
+    String getApplicationId() {
+        return applicationId;
+    }
+
+    TopicView getImportTopic() {
+        return importTopic;
+    }
+
+    ImportSession getSession() {
+        return session;
+    }
+
+    Log getLog() {
+        return changelog.getLog();
+    }
+
+    Applications observeApplications() {
+        return new Applications(cluster, getLog());
+    }
+
+    ApplicationMetadata readMetadata() {
+        return ApplicationMetadata.readControlTopic(cluster, getLog(), applicationId);
+    }
+
+    ImportHistory readHistory() {
+        return ImportHistory.readHistory(cluster, applicationId);
+    }
+
+    /** Waits for {@code timeout}, because the first worker sets the level after it has created the topics. */
+    void requireFeatureLevel(FeatureLevel expected, Duration timeout) {
+        long deadlineMs = cluster.getClock().getMonotonicMs() + timeout.toMillis();
+        for (FeatureLevel actual; !(actual = readMetadata().control().getFeatureLevel()).isAtLeast(expected); ) {
+            if (cluster.getClock().getMonotonicMs() >= deadlineMs) {
+                throw new ConfigurationException("The application has feature level " + actual.getNumber()
+                        + ", and this command needs " + expected.getNumber()
+                        + ". Start the workers of this release, and see 'attest upgrade'");
+            }
+            cluster.sleepMs(ImportProgress.POLL_INTERVAL_MS);
+        }
+    }
+
+    /** Returns the topic {@code name}, unless the application cannot be reading it. */
+    TopicView requireInput(String name) {
+        TopicView input = TopicView.requireInput(cluster, name);
+        if (input.partitionCount() != importTopic.partitionCount()) {
+            throw new ConfigurationException("Topic " + name + " has " + input.partitionCount()
+                    + " partitions, but the application has " + importTopic.partitionCount() + " tasks; check --input");
+        }
+        readMetadata().requireInput(name);
+        return input;
+    }
+
+    /** Waits until each task has a commit that covers the session's records, and returns its progress. */
+    List<InputProgress> readProgress() {
+        session.waitForAllTasks();
+        return readTasks(task -> {
+            AtomicReference<InputProgress> progress = new AtomicReference<>(InputProgress.INITIAL);
+            cluster.getScheduling().waitUntil("the last commit of task " + task, () -> {
+                InputProgress current = readLastProgress(changelog, task);
+                progress.set(current);
+                return session.isAppliedBy(task, current);
+            });
+            return Objects.requireNonNull(progress.get());
+        });
+    }
+
+    /** Returns each task's current ledger. */
+    List<ImportLedger> readLedgers() {
+        // The end of the log can be inside a commit record, so a read starts at a complete one.
+        List<Long> startOffsets = readTasks(task -> {
+            CommittedRecord last = changelog.findLastCommit(task);
+            return last == null ? changelog.getOffsets(task).start() : last.offset();
+        });
+        session.requestLedgers();
+        var unused = readProgress();
+        return readTasks(task -> {
+            AtomicReference<byte @Nullable []> value = new AtomicReference<>();
+            changelog.readCommits(
+                    task,
+                    startOffsets.get(task),
+                    0,
+                    commit -> Optional.ofNullable(KeyValueReplay.findWrittenValue(
+                                    commit, ImportLedger.STORE_NAME, ImportLedger.getStoreKey()))
+                            .ifPresent(value::set));
+            return ImportLedger.decodeValue(value.get());
+        });
+    }
+
+    /** Returns the properties of all ledgers. */
+    SortedMap<String, String> readProperties() {
+        return mergeProperties(readLedgers());
+    }
+
+    static SortedMap<String, String> mergeProperties(List<ImportLedger> ledgers) {
+        SortedMap<String, String> properties = new TreeMap<>();
+        ledgers.forEach(ledger -> properties.putAll(ledger.properties()));
+        return properties;
+    }
+
+    private <T> List<T> readTasks(IntFunction<T> reader) {
+        Map<Integer, T> values = new ConcurrentSkipListMap<>();
+        Jobs.runJobs(
+                IntStream.range(0, importTopic.partitionCount())
+                        .<Jobs.Job>mapToObj(task -> () -> values.put(task, reader.apply(task)))
+                        .toList(),
+                cluster.getReaderCount());
+        return List.copyOf(values.values());
+    }
+
+    @Override
+    public void close() {
+        try (changelog) {
+            session.close();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.attest.migration;
+
+import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlView;
+import dev.attest.execution.HandoverState;
+import dev.attest.execution.ReplayExpectation;
+import dev.attest.log.Topics;
+import dev.attest.payments.Payments;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.TaskSnapshot;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.TaskIdentity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+
+/** The evidence that a changelog is the application's own, and has lost no commit. */
+final class ExportSource {
+    private static final String REMEDY = ". Follow docs/runbook.md, then export again";
+
+    private final ApplicationMetadata metadata;
+    private final Cluster cluster;
+    private final int taskCount;
+    private final Map<String, Optional<TopicView>> currentTopics = new ConcurrentHashMap<>();
+    private final String importTopic;
+    private final Map<String, UUID> pinnedIds = new TreeMap<>();
+    private final Map<TopicPartition, Long> publishedOffsets;
+
+    /** Create it before any commit is read, so that no evidence is newer than the export. */
+    ExportSource(ChangelogSource changelog, Cluster cluster, String applicationId) {
+        this.cluster = cluster;
+        Topics topics = Topics.createInternal(applicationId);
+        importTopic = Payments.IMPORTS.resolveName(applicationId);
+        metadata = ApplicationMetadata.readControlTopic(cluster, changelog.getLog(), applicationId);
+        ControlView control = metadata.control();
+        if (control.getIdentities().isEmpty()) {
+            throw new IllegalStateException(
+                    "Topic " + topics.getControl().topic() + " has no identity record" + REMEDY);
+        }
+        TaskIdentity actual = changelog.getIdentity(0);
+        for (var identity : control.getIdentities()) {
+            identity.topics().forEach((name, topic) -> pinnedIds.put(name, topic.id()));
+            UUID pinnedId = Objects.requireNonNull(pinnedIds.get(topics.getChangelog()));
+            TaskIdentity pinned = new TaskIdentity(identity.clusterId(), pinnedId, 0);
+            if (!pinned.equals(actual)) {
+                throw new IllegalStateException("Topic " + topics.getChangelog()
+                        + " was recreated or mirrored: the identity record pins topic ID " + pinnedId + " of cluster "
+                        + identity.clusterId() + REMEDY);
+            }
+        }
+        taskCount = metadata.getTaskCount(applicationId);
+        publishedOffsets = cluster.fetchGroupOffsets(applicationId);
+    }
+
+    /** Partitions that were added to the changelog have no task. */
+    int getTaskCount() {
+        return taskCount;
+    }
+
+    long getWindowSeconds() {
+        return metadata.getWindowSeconds();
+    }
+
+    String describeOutput() {
+        return metadata.describeOutput();
+    }
+
+    long getImportOffset(InputProgress progress) {
+        return TaskPhases.getOffset(progress, importTopic);
+    }
+
+    /** Throws unless {@code progress} is that of the task's last commit, and states which payments its rows reflect. */
+    void checkTask(int partition, InputProgress progress) {
+        var halt = metadata.control().getTask(partition).halt();
+        if (halt != null) {
+            throw new IllegalStateException("Task " + partition + " is halted: " + halt.reason() + REMEDY);
+        }
+        if (ReplayExpectation.isPending(progress)) {
+            throw new IllegalStateException(
+                    "Task " + partition + " has not verified its replay of lost commits" + REMEDY);
+        }
+        for (String topic : pinnedIds.keySet()) {
+            if (HandoverState.fromProgress(progress, topic).equals(HandoverState.HELD)) {
+                throw new IllegalStateException("Task " + partition + " has no position in topic " + topic
+                        + " yet. Export after 'attest cutover'; until then, keep the imported files as the backup");
+            }
+            InputPosition position = progress.positions().get(topic);
+            if (position != null && TaskSnapshot.isFormerPosition(position)) {
+                throw new IllegalStateException(
+                        "Task " + partition + " has a position in a former topic " + topic + REMEDY);
+            }
+            long offset = TaskPhases.getOffset(progress, topic);
+            Long published = publishedOffsets.get(new TopicPartition(topic, partition));
+            if (published != null && published > offset) {
+                throw new IllegalStateException("The changelog of task " + partition + " ends at offset " + offset
+                        + " of topic " + topic + ", but the application's consumer group has offset "
+                        + published
+                        + ". If the group was reset, run the workers until they have corrected it. Otherwise commits are lost"
+                        + REMEDY);
+            }
+        }
+    }
+
+    /** {@code inputTopic} is used only if the task has positions in several inputs. */
+    SnapshotPosition createPosition(
+            int partition,
+            InputProgress progress,
+            String inputTopic,
+            Function<String, TaskContent> contentByFingerprint) {
+        List<String> inputs = new ArrayList<>(progress.positions().keySet());
+        inputs.remove(importTopic);
+        if (inputs.isEmpty()) {
+            return new SnapshotPosition(
+                    partition, 0, progress.streamTimeMs(), "", contentByFingerprint.apply(InputFingerprint.UNKNOWN));
+        }
+        String input = inputs.size() == 1 ? inputs.get(0) : inputTopic;
+        InputPosition position = progress.positions().get(input);
+        if (position == null) {
+            throw new ConfigurationException(
+                    "task " + partition + " has positions in the topics " + inputs + "; name one with --input");
+        }
+        UUID id = progress.topicIds().containsKey(input) ? progress.topicIds().get(input) : pinnedIds.get(input);
+        String topicId = id == null ? "" : TopicView.formatId(id);
+        String fingerprint = currentTopics
+                .computeIfAbsent(input, cluster::findTopic)
+                .filter(topic -> topic.id().toString().equals(topicId))
+                .map(topic -> InputFingerprint.computeFingerprint(topic, partition, position))
+                .orElse(InputFingerprint.UNKNOWN);
+        return new SnapshotPosition(
+                partition,
+                Math.max(0, position.offset()),
+                progress.streamTimeMs(),
+                topicId,
+                contentByFingerprint.apply(fingerprint));
+    }
+}

@@ -1,0 +1,362 @@
+package dev.attest.migration;
+
+import dev.attest.api.Partitioner;
+import dev.attest.config.ConfigurationException;
+import dev.attest.execution.HandoverState;
+import dev.attest.payments.ImportLedger;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Loads files into the running tasks of a payments application. It can be repeated after a failure at any step. */
+public final class Importer {
+    /** The option of {@link #abandonFiles}. */
+    public static final String ABANDON_OPTION = "--abandon";
+
+    /**
+     * @param inputTopic the payments that {@code partitioner} is checked against
+     * @param progressDirectory holds the resume points
+     * @param timeout how long the workers may make no progress
+     * @param threadCount the number of files that are read at once
+     */
+    public record Request(
+            String applicationId,
+            String inputTopic,
+            List<Path> files,
+            Partitioner partitioner,
+            Path progressDirectory,
+            Duration timeout,
+            int threadCount) {}
+
+    private static final int FINGERPRINT_BYTES = 1 << 20;
+
+    private final Request request;
+    private final List<Path> files;
+    private final ApplicationTasks tasks;
+    private final ImportSession session;
+    private final PrintWriter output;
+    private final Set<Path> filesWithTotals = ConcurrentHashMap.newKeySet();
+
+    /** The checksums of the files that are not of a backup. */
+    private final Map<Path, UUID> checksums = new ConcurrentHashMap<>();
+
+    private Importer(Request request, ApplicationTasks tasks, PrintWriter output) {
+        this.request = request;
+        this.tasks = tasks;
+        this.output = output;
+        files = request.files();
+        session = tasks.getSession();
+        tasks.requireFeatureLevel(FeatureLevel.LEVEL_3, request.timeout());
+    }
+
+    /** Checks every row, and the completeness of a backup, without Kafka. */
+    public static void validateFiles(List<Path> files, int threadCount, PrintWriter output) {
+        Backup backup = inspectFiles(files, threadCount, output);
+        if (backup != null) {
+            backup.requireAllFiles();
+        }
+        Jobs.runJobs(
+                files.stream()
+                        .<Jobs.Job>map(file -> new FileImport(file, output)::validateRows)
+                        .toList(),
+                threadCount);
+    }
+
+    /** Returns once the workers have committed every row. */
+    public static void importFiles(Cluster cluster, Request request, PrintWriter output)
+            throws IOException, InterruptedException {
+        try (var tasks = new ApplicationTasks(cluster, request.applicationId(), request.timeout(), output)) {
+            new Importer(request, tasks, output).runImport();
+        }
+        output.println("The workers have committed all rows.");
+    }
+
+    /** Lets a cut-over pass without the unsent rows of failed imports from the paths of {@code request}. */
+    public static void abandonFiles(Cluster cluster, Request request, PrintWriter output) {
+        try (var tasks = new ApplicationTasks(cluster, request.applicationId(), request.timeout(), output)) {
+            new Importer(request, tasks, output).clearReceipts();
+        }
+    }
+
+    private static @Nullable Backup inspectFiles(List<Path> files, int threadCount, PrintWriter output) {
+        for (Path file : files) {
+            if (!ImportReceipts.isReadableFile(file)) {
+                throw new ConfigurationException(file + " is not a readable, regular file");
+            }
+            ExportDirectory.requireCompleteExport(file);
+        }
+        Backup backup = Backup.inspectFiles(files, threadCount);
+        if (backup != null && backup.checksums().isEmpty()) {
+            output.println("This backup has export version 1, which lists no files, so its completeness is unchecked.");
+        }
+        return backup;
+    }
+
+    private void runImport() throws IOException, InterruptedException {
+        List<InputProgress> commits = tasks.readLastProgress();
+        boolean mayAwaitCutover = mayAwaitCutover(commits);
+        if (mayAwaitCutover) {
+            sendEarlyReceipts();
+        }
+        Backup backup = inspectFiles(files, request.threadCount(), output);
+        Files.createDirectories(request.progressDirectory().toAbsolutePath());
+        TopicView input = tasks.requireInput(request.inputTopic());
+        new TaskPhases(input, commits).describeDeferringTask().ifPresent(Importer::refuseDuringReplay);
+        String mismatch = PartitionerCheck.findMismatch(
+                request.partitioner(), PartitionerCheck.sampleRecords(input), input.partitionCount());
+        computeChecksums(files.stream()
+                .filter(file -> !checksums.containsKey(file)
+                        && (backup == null || !backup.files().contains(file)))
+                .toList());
+        // With the same partition count, the rows of a backup keep their partitions, and the partitioner is unused.
+        if (backup != null && backup.partitionCount() != input.partitionCount() && mismatch != null) {
+            throw new ConfigurationException(mismatch);
+        }
+        try (var recorder = new RunRecorder(tasks, describeFiles(), backup != null)) {
+            sendFiles(
+                    input,
+                    backup == null ? null : new Restore(backup, tasks, input, request.partitioner()),
+                    mismatch,
+                    mayAwaitCutover);
+            recorder.markSucceeded(describeFiles());
+        }
+    }
+
+    /** Is independent of the stated input, which can be wrong. A task that has read nothing need not have committed its state. */
+    private boolean mayAwaitCutover(List<InputProgress> commits) {
+        List<HandoverState> handovers = tasks.readMetadata()
+                .streamInputTopics()
+                .flatMap(name -> commits.stream().map(progress -> HandoverState.fromProgress(progress, name)))
+                .toList();
+        return commits.stream().allMatch(progress -> progress.positions().isEmpty())
+                || (handovers.contains(HandoverState.HELD)
+                        && Set.of(HandoverState.HELD, HandoverState.NONE).containsAll(handovers));
+    }
+
+    /** Precedes every check and every pass over a file, so that a cut-over sees a run that is refused or killed there. */
+    private void sendEarlyReceipts() throws IOException {
+        try (var recorder = new RunRecorder(tasks, List.of(), /* hasBackup= */ false)) {
+            List<Path> plainFiles = new ArrayList<>();
+            Map<String, String> receipts = new TreeMap<>();
+            Map<String, String> provisionalReceipts = new TreeMap<>();
+            for (Path file : files) {
+                if (!ImportReceipts.isReadableFile(file)) {
+                    receipts.putAll(ImportReceipts.createUnreadable(file));
+                } else if (Backup.isBackupFile(file)) {
+                    receipts.putAll(
+                            ImportReceipts.createUnfinished(List.of(file), Map.of(), /* isCutoverPending= */ true));
+                } else {
+                    plainFiles.add(file);
+                    provisionalReceipts.putAll(ImportReceipts.createProvisional(file));
+                }
+            }
+            receipts.putAll(provisionalReceipts);
+            session.sendProperties(receipts);
+            computeChecksums(plainFiles);
+            session.sendProperties(
+                    ImportReceipts.createUnfinished(plainFiles, checksums, /* isCutoverPending= */ true));
+            session.sendProperties(ImportReceipts.clearProperties(provisionalReceipts.keySet()));
+            recorder.markSucceeded(List.of());
+        }
+    }
+
+    private void sendFiles(
+            TopicView input, @Nullable Restore restore, @Nullable String mismatch, boolean mayAwaitCutover)
+            throws IOException, InterruptedException {
+        List<ResumePoint> resumePoints = new ArrayList<>();
+        boolean isResumed = false;
+        for (Path file : files) {
+            ResumePoint resumePoint = new ResumePoint(
+                    request.progressDirectory(), file, tasks.getImportTopic().id() + "/" + request.partitioner());
+            resumePoints.add(resumePoint);
+            isResumed |= resumePoint.readRowCount() > 0;
+        }
+        int writerCount = Math.min(request.threadCount(), files.size());
+        long importId = computeImportId();
+        if (mayAwaitCutover) {
+            // A cut-over must also see a run that ends while it waits for a task.
+            sendUnfinishedReceipts(importId, /* isCutoverPending= */ true);
+        }
+        long[] startOffsets = session.runImport(importId, () -> {
+            TaskPhases phases = new TaskPhases(input, tasks.readProgress());
+            requireNoReplay(phases);
+            if (!mayAwaitCutover) {
+                sendUnfinishedReceipts(importId, phases.isAnyHeld());
+            }
+            if (phases.isAnyHeld()) {
+                sendKeyChecksums();
+            }
+            boolean isRestorePending = phases.isAnyHeld()
+                    && !phases.hasAnyStarted()
+                    && (restore != null || new RestoreState(tasks.readProperties()).hasBackup());
+            if (restore != null) {
+                restore.sendPreamble();
+            }
+            Supplier<ImportWriter> writers =
+                    () -> new ImportWriter(session, request.partitioner(), mismatch, writerCount)
+                            .setRestorePending(isRestorePending);
+            Jobs.runJobs(FileImport.createJobs(resumePoints, writers, filesWithTotals, output), writerCount);
+        });
+        for (ResumePoint resumePoint : resumePoints) {
+            resumePoint.checkFileUnchanged();
+        }
+        // After a refusal, the next run must send every row again.
+        for (ResumePoint resumePoint : resumePoints) {
+            resumePoint.delete();
+        }
+        List<ImportLedger> ledgers = tasks.readLedgers();
+        // A task can have refused a batch of the run that this one resumes.
+        requireAppliedRows(ledgers, isResumed ? new long[startOffsets.length] : startOffsets);
+        if (restore != null) {
+            restore.sendReceipts(output);
+        }
+        if (mayAwaitCutover) {
+            session.sendProperties(ImportReceipts.createImported(describeFiles()));
+        }
+        confirmImport(importId, ApplicationTasks.mergeProperties(ledgers));
+    }
+
+    private void sendUnfinishedReceipts(long importId, boolean isCutoverPending) {
+        session.sendProperties(ImportReceipts.createUnfinished(files, checksums, isCutoverPending));
+        if (isCutoverPending) {
+            session.sendProperties(ImportReceipts.createOpen(importId));
+        }
+    }
+
+    private void sendKeyChecksums() {
+        Map<String, String> receipts = new ConcurrentSkipListMap<>();
+        Jobs.runJobs(
+                checksums.entrySet().stream()
+                        .<Jobs.Job>map(entry -> () ->
+                                receipts.putAll(ImportReceipts.createCorrectable(entry.getKey(), entry.getValue())))
+                        .toList(),
+                request.threadCount());
+        session.sendProperties(receipts);
+    }
+
+    /** A newer snapshot includes payments that the tasks have replayed. No replay starts once the import is open. */
+    private void requireNoReplay(TaskPhases phases) {
+        if (phases.streamHandovers()
+                .anyMatch(handover -> !handover.isFinal() && !handover.equals(HandoverState.HELD))) {
+            throw new ConfigurationException(
+                    "A cut-over has begun to replay payments. Finish it with 'attest cutover' and its first positions, or import these files into a new application");
+        }
+        if (phases.hasAnyStarted()
+                && phases.streamTasks()
+                        .anyMatch(task -> phases.getPhase(task).planId().isEmpty())) {
+            phases.describeUnplannedReplay(new RestoreState(tasks.readProperties()))
+                    .ifPresent(Importer::refuseDuringReplay);
+        }
+    }
+
+    private static void refuseDuringReplay(String replay) {
+        throw new ConfigurationException(
+                replay
+                        + ", so these rows would overtake payments. Repeat 'attest cutover' with its first positions, and import these files once it has exited with 0");
+    }
+
+    /** Throws if a task has refused a batch at or after its element of {@code startOffsets}. */
+    private static void requireAppliedRows(List<ImportLedger> ledgers, long[] startOffsets) {
+        List<String> refusals = IntStream.range(0, ledgers.size())
+                .filter(task -> ledgers.get(task).refusedOffset() >= startOffsets[task])
+                .mapToObj(task -> "In task " + task + ", " + ledgers.get(task).refusal())
+                .toList();
+        if (!refusals.isEmpty()) {
+            throw new IllegalStateException(refusals.size()
+                    + " task(s) did not apply every row; the workers' logs name each. " + refusals.get(0));
+        }
+    }
+
+    private void confirmImport(long importId, Map<String, String> properties) {
+        Map<String, String> outcome = new TreeMap<>(Map.of(RestoreState.IMPORTED, RestoreState.TRUE));
+        if (filesWithTotals.stream().anyMatch(checksums::containsKey)) {
+            outcome.put(RestoreState.IMPORTED_ROWS, RestoreState.TRUE);
+        }
+        session.sendProperties(outcome);
+        Map<String, String> receipts = ImportReceipts.createFinished(files, checksums, properties);
+        List<Long> otherImportIds = new ArrayList<>(ImportReceipts.listOpenImports(properties));
+        if (otherImportIds.removeIf(id -> id == importId)) {
+            receipts.putAll(ImportReceipts.createClosed(importId));
+        }
+        session.sendProperties(receipts);
+        session.waitForAllTasks();
+        closeImports(otherImportIds);
+    }
+
+    private void clearReceipts() {
+        try (var recorder = new RunRecorder(tasks, List.of(), /* hasBackup= */ false)) {
+            Map<String, String> properties = tasks.readProperties();
+            Map<String, String> receipts = ImportReceipts.createAbandoned(files, properties);
+            session.sendProperties(receipts);
+            session.waitForAllTasks();
+            closeImports(ImportReceipts.listOpenImports(properties));
+            recorder.markSucceeded(List.of());
+            output.println(
+                    "Abandoned " + receipts.size() + " incomplete file(s). Rows that were sent remain imported.");
+        }
+    }
+
+    /**
+     * Closes the imports of failed or killed runs once no file is incomplete. A run's receipts precede its entry in
+     * {@code importIds}, so this later read has them all.
+     */
+    private void closeImports(List<Long> importIds) {
+        if (importIds.isEmpty() || ImportReceipts.hasUnfinishedFile(tasks.readProperties())) {
+            return;
+        }
+        for (long importId : importIds) {
+            session.closeImport(importId);
+            session.sendProperties(ImportReceipts.createClosed(importId));
+        }
+        session.waitForAllTasks();
+    }
+
+    private void computeChecksums(List<Path> plainFiles) {
+        Jobs.runJobs(
+                plainFiles.stream()
+                        .<Jobs.Job>map(file -> () -> checksums.put(file, ImportRun.File.computeChecksum(file)))
+                        .toList(),
+                request.threadCount());
+    }
+
+    private List<ImportRun.File> describeFiles() {
+        return files.stream()
+                .filter(checksums::containsKey)
+                .map(file -> new ImportRun.File(
+                        ImportRun.File.formatName(file),
+                        Objects.requireNonNull(checksums.get(file)),
+                        request.partitioner().toString(),
+                        filesWithTotals.contains(file)))
+                .toList();
+    }
+
+    /** Depends only on the files' content, so that a resumed import closes the one that was killed. */
+    private long computeImportId() throws IOException {
+        long importId = 0;
+        for (Path file : files) {
+            try (InputStream content = Files.newInputStream(file)) {
+                importId += UUID.nameUUIDFromBytes(content.readNBytes(FINGERPRINT_BYTES))
+                                .getLeastSignificantBits()
+                        + Files.size(file);
+            }
+        }
+        return importId;
+    }
+}

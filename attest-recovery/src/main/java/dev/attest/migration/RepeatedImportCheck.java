@@ -1,0 +1,107 @@
+package dev.attest.migration;
+
+import dev.attest.payments.ImportContent;
+import dev.attest.payments.Payments;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the imports of the {@link Predecessors} that the new application lacks.
+ *
+ * @param backupOffsets by task, the position of the exported application in its import topic
+ */
+record RepeatedImportCheck(ApplicationTasks tasks, Applications applications, List<Long> backupOffsets) {
+    Optional<String> describeMissingImports(List<ImportLineage.Importer> importers, Predicate<String> isExportedId) {
+        List<ImportRun.File> actual =
+                applications.getHistory(tasks.getApplicationId()).listImportedFiles();
+        List<String> orderedIds = new ArrayList<>();
+        List<ImportRun.File> expected = new ArrayList<>();
+        List<String> causes = new ArrayList<>();
+        for (ImportLineage.Importer importer : importers) {
+            String id = importer.id();
+            boolean isExported = isExportedId.test(id);
+            ImportAudit audit = id.equals(tasks.getApplicationId())
+                    ? null
+                    : auditApplication(
+                            id,
+                            isExported ? backupOffsets : Collections.nCopies(backupOffsets.size(), 0L),
+                            !isExported);
+            String unknownRows = audit == null ? "its topics were deleted or recreated" : audit.describeUnknownRows();
+            if (audit != null && importer.isOrderKnown()) {
+                orderedIds.add(id);
+                if (isExported) {
+                    expected.addAll(ImportAudit.listRevertedFiles(
+                            applications.getHistory(id).listImportedFiles(), actual));
+                }
+                expected.addAll(audit.listFiles());
+            } else if (audit != null && !audit.listFiles().isEmpty()) {
+                causes.add(
+                        "The order of the snapshot and the imports of application " + id
+                                + " is unknown. Do not repeat a file that precedes the snapshot: its totals would replace newer ones");
+            }
+            if (unknownRows != null) {
+                causes.add("The imports of application " + id + " are not all known: " + unknownRows);
+            }
+        }
+        List<String> missing = ImportAudit.listMissingFiles(expected, actual).stream()
+                .map(file -> file.name() + " (" + file.partitioner() + ")")
+                .toList();
+        if (!missing.isEmpty()) {
+            causes.add(missing.size() + " file(s) of " + String.join(" and ", orderedIds)
+                    + " are missing, in this order: " + ImportReceipts.formatNames(missing));
+        }
+        return PlanReview.joinFindings(
+                        causes.stream(),
+                        "Repeat its imports since the backup; once the replay has begun, that needs a new application")
+                .map(description -> "The old application can have rows that this one lacks. " + description);
+    }
+
+    /** Returns null if nothing shows how far the import topic of {@code id} was written. */
+    private @Nullable ImportAudit auditApplication(String id, List<Long> startOffsets, boolean acceptsBackup) {
+        int taskCount = startOffsets.size();
+        String name = Payments.IMPORTS.resolveName(id);
+        TopicView topic = tasks.getCluster().findTopic(name).orElse(null);
+        List<ImportRun> runs = applications.getHistory(id).listRuns();
+        Map<TopicPartition, Long> published = tasks.getCluster().fetchGroupOffsets(id);
+        if (Stream.concat(
+                                        runs.stream().map(ImportRun::topicId),
+                                        Stream.ofNullable(topic)
+                                                .map(view -> view.id().toString()))
+                                .distinct()
+                                .count()
+                        > 1
+                || (topic == null ? published.isEmpty() : topic.partitionCount() != taskCount)
+                || runs.stream().anyMatch(run -> run.startOffsets().size() != taskCount)) {
+            return null;
+        }
+        long[] logStarts = topic == null ? new long[taskCount] : topic.fetchOffsets(Cluster.Bound.LOG_START);
+        long[] logEnds = topic == null ? new long[taskCount] : topic.fetchOffsets(Cluster.Bound.STABLE_OFFSET);
+        List<Long> endOffsets = IntStream.range(0, taskCount)
+                .mapToObj(task -> Math.max(published.getOrDefault(new TopicPartition(name, task), 0L), logEnds[task]))
+                .toList();
+        if (IntStream.range(0, taskCount).anyMatch(task -> endOffsets.get(task) < startOffsets.get(task))) {
+            return null;
+        }
+        return new ImportAudit(
+                runs,
+                startOffsets,
+                endOffsets,
+                acceptsBackup,
+                (task, range) -> topic == null
+                        || logStarts[task] > range.start()
+                        || logEnds[task] < range.end()
+                        || topic.hasRecord(
+                                task,
+                                range.start(),
+                                range.end(),
+                                record -> record.value() != null && ImportContent.hasRows(record.value())));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.attest.migration;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.log.Log;
+import dev.attest.recovery.HaltNote;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Records, in the halts of the applications that one has replaced, what their resume cannot find after its reset. */
+record ResetNotes(Cluster cluster, Applications applications, String applicationId) {
+    /** Call it before the first topic of {@code applicationId} is deleted. It can be repeated. */
+    void annotatePredecessors() {
+        if (applications.isApplication(applicationId)) {
+            var unused = applications.listOthers(applicationId, this::annotateApplication);
+        }
+    }
+
+    /** Returns whether {@code id} is a predecessor. */
+    private boolean annotateApplication(String id) {
+        Set<String> successorIds = applications.listSuccessors(id);
+        if (successorIds.isEmpty()) {
+            return false;
+        }
+        ApplicationMetadata own = applications.getMetadata(applicationId);
+        ApplicationMetadata other = applications.getMetadata(id);
+        boolean sharesOutput = own.findOutputTopic().filter(other::usesTopic).isPresent();
+        // An earlier reset can have deleted a record of the succession.
+        boolean isPredecessor = successorIds.contains(applicationId)
+                || (sharesOutput
+                        && own.streamInputTopics().anyMatch(other::usesTopic)
+                        && !applications.listSuccessors(applicationId).contains(id));
+        if (!isPredecessor) {
+            return false;
+        }
+        Set<HaltNote> notes = EnumSet.of(HaltNote.OTHER_OUTPUT, HaltNote.IMPORTS_RESET);
+        notes.removeIf(note -> listHalts(applicationId, own, note).isEmpty());
+        var ownFiles = applications.getHistory(applicationId).listImportedFiles();
+        var otherFiles = applications.getHistory(id).listImportedFiles();
+        // A repeated file with totals reverts the predecessor's later ones, unless those were repeated after it.
+        var revertedFiles = ImportAudit.listMissingFiles(ImportAudit.listRevertedFiles(otherFiles, ownFiles), ownFiles);
+        if (!ImportAudit.listMissingFiles(ownFiles, otherFiles).isEmpty() || !revertedFiles.isEmpty()) {
+            notes.add(HaltNote.IMPORTS_RESET);
+        }
+        if (!notes.isEmpty()) {
+            try (Log log = cluster.openWritingLog(id)) {
+                ApplicationFence.appendHalts(
+                        cluster,
+                        log,
+                        id,
+                        listHalts(id, other, HaltNote.REPLACED).stream().map(halt -> HaltNote.addNotes(halt, notes)));
+            }
+        }
+        return true;
+    }
+
+    static List<ControlRecord.Halt> listHalts(String id, ApplicationMetadata metadata, HaltNote note) {
+        return IntStream.range(0, metadata.getTaskCount(id))
+                .boxed()
+                .flatMap(task ->
+                        Stream.ofNullable(metadata.control().getTask(task).halt()))
+                .filter(note::isSet)
+                .toList();
+    }
+}

@@ -1,0 +1,139 @@
+package dev.attest.migration;
+
+import dev.attest.config.ConfigurationException;
+import dev.attest.execution.HandoverState;
+import dev.attest.log.OffsetRange;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The checks that precede a replay, which cannot be undone and refuses further imports. */
+record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, TaskPhases phases) {
+    /** Returns the rows of {@code file}, or offset 0 for each task if that is null. */
+    static List<SnapshotPosition> readPositions(@Nullable Path file, TopicView input) {
+        if (file == null) {
+            return IntStream.range(0, input.partitionCount())
+                    .mapToObj(task -> new SnapshotPosition(task, 0, 0, "", null))
+                    .toList();
+        }
+        List<SnapshotPosition> positions = SnapshotPosition.readPositions(file, input.partitionCount());
+        if (positions.stream()
+                        .allMatch(row -> row.content() == null
+                                && row.nextOffset() == 0
+                                && row.topicId().isEmpty())
+                && positions.stream().anyMatch(row -> row.streamTimeMs() > 0)) {
+            throw new ConfigurationException(file + " has no position, as after an export before a cut-over. Pass the"
+                    + " positions of the snapshot that the exported application had imported, or --from-beginning if the rows reflect no record of topic "
+                    + input.name());
+        }
+        return positions;
+    }
+
+    /** Returns if the start has no loss, or only accepted ones. */
+    void checkStart(Supplier<Predecessors> observer) {
+        TopicView input = replay.input();
+        PlanReview review = replay.review();
+        long[] logStarts = input.fetchOffsets(Cluster.Bound.LOG_START);
+        long[] logEnds = input.fetchOffsets(Cluster.Bound.HIGH_WATERMARK);
+        phases.streamTasks().forEach(task -> checkTask(task, new OffsetRange(logStarts[task], logEnds[task])));
+        restore.checkCutover(replay.positions(), input.id().toString());
+        if (phases.isAnyHeld()) {
+            checkImports(logStarts);
+        }
+        Optional.ofNullable(replay.positions().get(0).content()).ifPresent(this::checkOutput);
+        review.checkRisk(Risk.SKIPPED_RESULTS, this::describeDivergedInput);
+
+        ExportedInput exported =
+                new ExportedInput(replay.tasks(), input, restore, replay.tasks().observeApplications());
+        Optional<RetiredInput> retired = Optional.empty();
+        if (restore.isOtherTopic(input)) {
+            restore.markOtherInput();
+            exported.registerCopy(replay.getStartOffsets());
+            if (!phases.hasAnyTakenOver()) {
+                retired = exported.checkStart(request, replay, phases);
+            }
+        }
+        if (!phases.hasAnyTakenOver()) {
+            Predecessors predecessors = observer.get();
+            review.checkRisk(Risk.SHORTER_WINDOW, () -> predecessors.describeLongerWindow(replay.getStartOffsets()));
+            review.checkRisk(Risk.MISSING_IMPORTS, () -> predecessors.describeMissingImports(replay.getStartOffsets()));
+        }
+        review.requireAcceptance();
+        retired.ifPresent(value ->
+                replay.tasks().readHistory().writeRetiredInput(replay.tasks().getLog(), value));
+    }
+
+    private void checkTask(int task, OffsetRange retained) {
+        SnapshotPosition position = replay.positions().get(task);
+        HandoverState state = phases.getHandover(task);
+        if (state.equals(HandoverState.NONE)) {
+            throw new ConfigurationException(
+                    "Task " + task + " does not wait for a cut-over of topic " + request.inputTopic()
+                            + "; check --input, or start a new application with --await-cutover on every worker");
+        }
+        if (!state.equals(HandoverState.HELD) && state.startOffset() != position.nextOffset()) {
+            throw new ConfigurationException("Task " + task + " has already started at offset " + state.startOffset()
+                    + ", not at " + position.nextOffset());
+        }
+        if (state.equals(HandoverState.HELD)
+                && (position.nextOffset() < retained.start() || position.nextOffset() > retained.end())) {
+            throw new ConfigurationException("The snapshot continues at offset " + position.nextOffset() + " of "
+                    + replay.input().getPartition(task) + ", which has the offsets " + retained.start() + " to "
+                    + retained.end()
+                    + (position.nextOffset() == 0 && position.content() == null
+                            ? ". To do without the deleted records, pass --old-system-stopped, and --positions with a CSV file of each partition and its next_offset"
+                            : ""));
+        }
+    }
+
+    /** An import that fails before its first write leaves no receipt, so only a backup or the operator can list the files. */
+    private void checkImports(long[] logStarts) {
+        Map<String, String> properties = restore.getProperties();
+        ImportReceipts.requireFinishedImports(properties);
+        if (!properties.containsKey(RestoreState.IMPORTED)
+                && replay.positions().get(0).content() == null
+                && phases.getMaxStreamTimeMs() == 0
+                && !Arrays.equals(replay.getStartOffsets(), logStarts)) {
+            throw new ConfigurationException(
+                    "The application has no imported rows; run 'attest import' on the snapshot first");
+        }
+        if (request.expectedImports() != null) {
+            ImportReceipts.requireImportedFiles(
+                    request.expectedImports(),
+                    properties,
+                    replay.tasks().readHistory().listImportedFiles(),
+                    replay.tasks().getCluster().getReaderCount());
+        } else if (!restore.hasBackup()) {
+            throw new ConfigurationException(
+                    "The application has imported no backup, so the files of its snapshot are unknown. Name them all after "
+                            + CutoverRequest.IMPORTS + ", or pass " + CutoverRequest.NO_IMPORTS + " if it needs none");
+        }
+    }
+
+    /** An application ignores partitions that were added to its output, but a new one uses them. */
+    private void checkOutput(TaskContent content) {
+        String actual = replay.tasks().readMetadata().describeOutput();
+        if (!actual.equals(content.output()) && content.output().startsWith(actual.split("/", -1)[0] + "/")) {
+            throw new ConfigurationException(
+                    "The exported application used fewer partitions of the output, so a merchant's results"
+                            + " could be read out of order. Let every reader reach the end of the output, then pass a copy of "
+                            + SnapshotPosition.FILE_NAME + " with only its first four columns");
+        }
+    }
+
+    private Optional<String> describeDivergedInput() {
+        return PlanReview.joinFindings(
+                replay.positions().stream()
+                        .filter(position ->
+                                phases.getHandover(position.partition()).equals(HandoverState.HELD)
+                                        && InputFingerprint.hasDiverged(replay.input(), position))
+                        .map(position -> "The backup reflects other records below offset " + position.nextOffset()
+                                + " than " + replay.input().getPartition(position.partition()) + " has"),
+                "Kafka has lost or compacted some, and other payments can have their offsets. Restore an earlier backup, or copy the payments that this one lacks to a new input topic");
+    }
+}
