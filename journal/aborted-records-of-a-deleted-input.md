@@ -9,3 +9,5 @@
 **Test.** `RestoreExactnessIT#abortedRecordsOfADeletedInputDoNotOutdateTheBackup`, marked `@KnownBug`.
 
 **Cost.** A second export and import, or `--skip-results`. No result is wrong. An export after the old application has stopped, as the manual prescribes, avoids the refusal.
+
+**Since then,** the cut-over [uses more evidence](unobservable-cutover-facts.md) for the open cases.

@@ -13,3 +13,5 @@ Found by an independent model tester. An import exited with 2 for a shorter wind
 **Open.** A command that never writes to the application, as after a usage error or without a broker, leaves no receipt: `RestoreGuardIT#importThatNeverReachesTheApplicationBlocksTheCutover`. Refusing every cut-over without an import would cover only a snapshot of one command, and was not tried.
 
 **Cost with many files.** A task rewrites its whole ledger for each receipt, so the work grows with the square of its share of the files. On a loaded machine, an independent model tester's import of 1,000 files took 27 s instead of 16 s. One of 4,000 files into one task, which had taken 174 s, was unfinished after 240 s and 1.1 GB of changelog.
+
+**Since then,** [committed phases and expected imports](cutover-phases.md) have closed the open cases.

@@ -13,3 +13,5 @@
 **A killed `cutover`.** At feature level 3, the command records each task's replay end in the ledger before the final handover, and clears it after the wait. `import` exits with 2 while a task has an unread payment below that offset. It passes after a repeated `cutover`, or once the tasks have finished the replay without one. A Boolean property would have refused imports in that case too. Each import after a cut-over reads the ledgers once more. The test is `RestoreLimitsIT#importAfterAKilledCutoverIsRefused`. Its first version waited for any offset in the output, which does not prove a takeover.
 
 **Still open.** If `cutover` is killed during that wait and is not repeated, a longer window, or an import below feature level 3, can overtake the replay. `RestoreLimitsIT#longerWindowAfterAKilledCutoverChangesNoReplayedPayment` shows the first case.
+
+**Since then,** [committed phases and expected imports](cutover-phases.md) have closed the open cases.

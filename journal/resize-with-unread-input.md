@@ -13,3 +13,5 @@ Found by an independent model tester. A late producer wrote to the old input aft
 **Open.** In the two cases that it does not see, `cutover` exits with 0 and a total is 101 instead of 111: `RestoreLimitsIT#paymentToTheOldInputAfterTheCutoverIsCounted` and `#unreadPaymentOnAnotherClusterIsCounted`.
 
 No check of `cutover` can tell these from a correct move: when it runs, its cluster has the same records in both. A refusal would apply to every move. A fix needs a connection to the other cluster, and workers that monitor the old input. Neither was built.
+
+**Since then,** the cut-over [uses more evidence](unobservable-cutover-facts.md) for the open cases.

@@ -131,7 +131,9 @@ final class ImportHistory {
                 .map(value -> RetiredInput.CODEC.decode(openValue(value).readBytes()));
     }
 
-    void writeRetiredInput(Log log, RetiredInput input) {
+    void removeRetiredInput(Log log) { if (retiredInput != null) { appendValue(log, RETIRED_INPUT_KEY, null); } }
+
+void writeRetiredInput(Log log, RetiredInput input) {
         appendValue(
                 log,
                 RETIRED_INPUT_KEY,

@@ -49,7 +49,7 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
 
     /**
      * Halts the tasks whose totals lack new payments of the topic, and then records those payments as reported. Returns the
-     * value for the next check, or nothing once the topic is deleted.
+     * value for the next check, or nothing once the topic or this record is deleted.
      */
     public Optional<RetiredInput> haltAffectedTasks(Cluster cluster, String applicationId) {
         TopicView view = cluster.findTopic(topic)
@@ -65,7 +65,7 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
         try (Log log = cluster.openLog(applicationId)) {
             // Another worker can have reported the payments.
             ImportHistory history = ImportHistory.readHistory(cluster, applicationId);
-            List<Long> reported = history.findRetiredInput().orElse(this).endOffsets;
+            List<Long> reported = history.findRetiredInput().map(RetiredInput::endOffsets).orElse(null); if (reported == null) { return Optional.empty(); }
             ApplicationMetadata metadata = ApplicationMetadata.readControlTopic(cluster, log, applicationId);
             int taskCount = metadata.getTaskCount(applicationId);
             // A partitioner that takes a hash modulo the partition count preserves the remainder modulo this number.

@@ -64,7 +64,8 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
             review.checkRisk(Risk.MISSING_IMPORTS, () -> predecessors.describeMissingImports(replay.getStartOffsets()));
         }
         review.requireAcceptance();
-        retired.ifPresent(value ->
+        if (review.isWaived(Risk.SKIPPED_RESULTS)) { replay.tasks().readHistory().removeRetiredInput(replay.tasks().getLog()); }
+retired.ifPresent(value ->
                 replay.tasks().readHistory().writeRetiredInput(replay.tasks().getLog(), value));
     }
 
