@@ -3,9 +3,9 @@ package dev.attest.migration;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltNote;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
-import dev.attest.recovery.HaltNote;
 import dev.attest.runtime.BlockingScheduling;
 import java.util.EnumSet;
 import java.util.Objects;
@@ -91,10 +91,9 @@ final class ApplicationFence {
     private static Stream<ControlRecord.Halt> createHalts(
             ControlView control, int taskCount, String reason, Set<HaltNote> notes) {
         return IntStream.range(0, taskCount)
-                .mapToObj(partition -> HaltNote.addNotes(
-                        Objects.requireNonNullElse(
-                                control.getTask(partition).halt(), new ControlRecord.Halt(partition, reason)),
-                        notes))
+                .mapToObj(partition -> Objects.requireNonNullElse(
+                                control.getTask(partition).halt(), new ControlRecord.Halt(partition, reason))
+                        .withNotes(notes))
                 .filter(halt -> !halt.equals(control.getTask(halt.partition()).halt()));
     }
 

@@ -1,6 +1,7 @@
 package dev.attest.migration;
 
 import dev.attest.execution.ReplayDigest;
+import dev.attest.plan.Plan;
 import dev.attest.store.FeatureLevel;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -108,19 +109,22 @@ public final class Cutover {
         long[] offsets = input.fillOffsets(takeover.resultOffsets(), groupOffsets);
         // A concurrent run can have extended the replay.
         TaskPhases phases = takeover.expectedDigests().isEmpty() ? replay.readPhases() : replay.replayPayments(offsets);
-        review.checkRisk(
+        review.checkTasks(
                 Risk.DIFFERENT_RESULTS,
-                () -> TakeoverPlanner.describeDifferences(
+                () -> TakeoverPlanner.findDifferences(
                         takeover.expectedDigests(),
                         task -> ReplayDigest.fromProgress(phases.commits().get(task), input.name()),
                         restore.hasOriginalTotals()));
         review.requireEqualResults();
-        review.checkRisk(
+        review.checkTasks(
                 Risk.SKIPPED_RESULTS,
-                () -> TakeoverPlanner.describeOverrun(phases.streamHandovers().toList(), offsets));
-        review.requireAcceptance();
-        fenced.recordSuccessor();
-        replay.takeOver(phases.listPendingTasks(), offsets, fetchReplayEnds(offsets));
+                () -> TakeoverPlanner.findOverruns(
+                        input.name(), phases.streamHandovers().toList(), offsets));
+        review.requireAcceptance(
+                new Plan.Step("record the replaced applications", fenced::recordSuccessor),
+                new Plan.Step(
+                        "let the tasks take over",
+                        () -> replay.takeOver(phases.listPendingTasks(), offsets, fetchReplayEnds(offsets))));
     }
 
     /** Returns an upper bound of the old system's offsets. Its results can have expired, and a mirror of them can lag. */

@@ -1,6 +1,7 @@
 package dev.attest.migration;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.plan.Loss;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,19 +85,17 @@ final class GroupFollower {
                 tasks.getSession().sendProperties(Map.of(memberSeen, RestoreState.TRUE));
             }
             // The fence would keep the old system from catching up. An application's results can follow its offsets.
-            Optional<String> overrun = isApplicationGroup
-                    ? Optional.empty()
-                    : replay.review()
-                            .findLoss(
-                                    Risk.SKIPPED_RESULTS,
-                                    () -> TakeoverPlanner.describeOverrun(
-                                            phases.streamHandovers().toList(), offsets));
-            if (overrun.isPresent() && !hasOldMembers) {
-                replay.review().addLoss(Risk.SKIPPED_RESULTS, overrun.get());
+            List<Loss> overruns = isApplicationGroup || replay.review().isWaived(Risk.SKIPPED_RESULTS)
+                    ? List.of()
+                    : TakeoverPlanner.findOverruns(
+                            input.name(), phases.streamHandovers().toList(), offsets);
+            if (!hasOldMembers) {
+                replay.review().checkTasks(Risk.SKIPPED_RESULTS, () -> overruns);
                 replay.review().requireAcceptance();
-                overrun = Optional.empty();
             }
-            Optional<String> waitCause = overrun.isPresent() ? overrun : stalledTask;
+            Optional<String> waitCause = hasOldMembers && !overruns.isEmpty()
+                    ? Optional.of(overruns.get(0).description())
+                    : stalledTask;
             if (hasTakenOver || (lag == 0 && waitCause.isEmpty())) {
                 if (!isStopDetectable) {
                     throw new ConfigurationException(

@@ -1,8 +1,8 @@
 package dev.attest.migration;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltNote;
 import dev.attest.log.Log;
-import dev.attest.recovery.HaltNote;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +50,7 @@ record ResetNotes(Cluster cluster, Applications applications, String application
                         cluster,
                         log,
                         id,
-                        listHalts(id, other, HaltNote.REPLACED).stream().map(halt -> HaltNote.addNotes(halt, notes)));
+                        listHalts(id, other, HaltNote.REPLACED).stream().map(halt -> halt.withNotes(notes)));
             }
         }
         return true;
@@ -61,7 +61,7 @@ record ResetNotes(Cluster cluster, Applications applications, String application
                 .boxed()
                 .flatMap(task ->
                         Stream.ofNullable(metadata.control().getTask(task).halt()))
-                .filter(note::isSet)
+                .filter(halt -> halt.hasNote(note))
                 .toList();
     }
 }

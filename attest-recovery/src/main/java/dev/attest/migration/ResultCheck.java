@@ -1,8 +1,9 @@
 package dev.attest.migration;
 
+import dev.attest.control.InputRange;
+import dev.attest.plan.Loss;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -30,13 +31,16 @@ final class ResultCheck {
     TakeoverPlanner.Takeover planTakeover(List<Integer> tasks, long @Nullable [] groupOffsets) {
         List<SnapshotPosition> positions =
                 tasks.stream().map(replay.positions()::get).toList();
-        review.checkRisk(
+        review.checkTasks(
                 Risk.SKIPPED_RESULTS,
-                () -> predecessors.findReplacedSource().flatMap(id -> describeLostResults(id, positions)));
+                () -> predecessors
+                        .findReplacedSource()
+                        .map(id -> findLostResults(id, positions))
+                        .orElse(List.of()));
         TakeoverPlanner.Takeover takeover =
                 groupOffsets == null ? planWithoutGroup(positions) : planWithGroup(positions, groupOffsets);
         review.requireAcceptance();
-        review.checkRisk(Risk.DIFFERENT_RESULTS, takeover::lostPayments);
+        review.checkTasks(Risk.DIFFERENT_RESULTS, takeover::lostPayments);
         review.requireEqualResults();
         return takeover;
     }
@@ -54,9 +58,9 @@ final class ResultCheck {
         String oldOutput = predecessors.findOldOutput().orElse(null);
         if (oldOutput == null) {
             if (!restore.isOtherInput() && needsAllResults()) {
-                review.checkRisk(
+                review.checkTasks(
                         Risk.DIFFERENT_RESULTS,
-                        () -> describeUncomparedPayments(
+                        () -> findUncomparedPayments(
                                 positions, startOffsets, task -> Long.MAX_VALUE, "No known output has the"));
             }
             // A backup of 0.2.0 names no application, whose results can be in this one's output even after its reset.
@@ -92,9 +96,9 @@ final class ResultCheck {
         ResultScan scan = scanResults(positions, minOffsets, oldOutputs);
         TakeoverPlanner.Takeover takeover = TakeoverPlanner.planTakeover(scan.listResults(!followsGroup), followsGroup);
         if (needsAllResults()) {
-            review.checkRisk(
+            review.checkTasks(
                     Risk.DIFFERENT_RESULTS,
-                    () -> describeMissingResults(
+                    () -> findMissingResults(
                             positions, scan, input.fillOffsets(takeover.resultOffsets(), minOffsets), oldOutputs));
         }
         return takeover;
@@ -118,12 +122,13 @@ final class ResultCheck {
         replay.waitForOffsets(endOffsets);
         ResultScan actual = new ResultScan(input, positions, startOffsets);
         actual.scanTopicBelow(newOutput, endOffsets);
-        review.checkRisk(
+        review.checkTasks(
                 Risk.DIFFERENT_RESULTS,
-                () -> TakeoverPlanner.describeDifferences(
+                () -> PlanReview.appendRemedy(
+                        TakeoverPlanner.findDifferences(
                                 expected.expectedDigests(), actual::getDigest, restore.hasOriginalTotals())
-                        .map(difference -> difference + ". This application has written its results to " + newOutput
-                                + "; stop it and discard them"));
+                                .stream(),
+                        "This application has written its results to " + newOutput + "; stop it and discard them"));
     }
 
     private boolean needsAllResults() {
@@ -137,10 +142,10 @@ final class ResultCheck {
     }
 
     /**
-     * Describes a backup that is ahead of both the group and the results of the exported application. Kafka has then lost
+     * Finds a backup that is ahead of both the group and the results of the exported application. Kafka has then lost
      * results that the restored state cannot give again. Without either, its changelog must reach the backup.
      */
-    private Optional<String> describeLostResults(String sourceId, List<SnapshotPosition> positions) {
+    private List<Loss> findLostResults(String sourceId, List<SnapshotPosition> positions) {
         boolean isMirrored = predecessors.isMirrored(sourceId);
         Map<Integer, Long> committed = isMirrored ? Map.of() : predecessors.fetchGroupOffsets(sourceId);
         long[] groupOffsets = IntStream.range(0, startOffsets.length)
@@ -152,12 +157,12 @@ final class ResultCheck {
                         < position.nextOffset())
                 .toList();
         if (unconfirmed.isEmpty()) {
-            return Optional.empty();
+            return List.of();
         }
         String oldOutput = predecessors.findOutputTopic(sourceId);
         long[] endOffsets =
                 scanResults(unconfirmed, groupOffsets, Set.of(oldOutput)).getEndOffsets();
-        return PlanReview.joinFindings(
+        return PlanReview.appendRemedy(
                 unconfirmed.stream()
                         .map(SnapshotPosition::partition)
                         .filter(task ->
@@ -165,26 +170,34 @@ final class ResultCheck {
                         .filter(task -> endOffsets[task] >= 0
                                 || isMirrored
                                 || predecessors.readChangelogOffset(sourceId, task) < startOffsets[task])
-                        .map(task -> "The backup reflects " + input.getPartition(task) + " up to offset "
-                                + startOffsets[task] + ", but "
-                                + (endOffsets[task] >= 0
-                                        ? "the results " + (isMirrored ? "" : "and the consumer group ")
-                                                + "of application " + sourceId + " end at offset " + endOffsets[task]
-                                                + ", so results would be lost"
-                                        : "topic " + oldOutput + " has no result of task " + task
-                                                + ", so results can be lost")),
+                        .map(task -> Risk.SKIPPED_RESULTS.createLoss(
+                                task,
+                                "The backup reflects " + input.getPartition(task) + " up to offset "
+                                        + startOffsets[task] + ", but "
+                                        + (endOffsets[task] >= 0
+                                                ? "the results " + (isMirrored ? "" : "and the consumer group ")
+                                                        + "of application " + sourceId + " end at offset "
+                                                        + endOffsets[task]
+                                                        + ", so results would be lost"
+                                                : "topic " + oldOutput + " has no result of task " + task
+                                                        + ", so results can be lost"),
+                                new InputRange(
+                                        input.name(),
+                                        task,
+                                        Math.max(endOffsets[task], logStarts[task]),
+                                        startOffsets[task]))),
                 "Let a mirror of the output catch up, or restore an earlier backup, unless those results were deleted after their readers had them");
     }
 
     /**
-     * Describes payments from {@code comparedOffsets} on, unless no predecessor has processed them. Only its changelog or the
+     * Finds payments from {@code comparedOffsets} on, unless no predecessor has processed them. Only its changelog or the
      * end of its results shows that, and neither does on a mirror.
      */
-    private Optional<String> describeMissingResults(
+    private List<Loss> findMissingResults(
             List<SnapshotPosition> positions, ResultScan scan, long[] comparedOffsets, Set<String> oldOutputs) {
         String subject = "Topic " + String.join(" or ", oldOutputs);
         boolean isOutputComplete = predecessors.includesCompleteOutput(oldOutputs);
-        Optional<String> missing = describeUncomparedPayments(
+        List<Loss> missing = findUncomparedPayments(
                 positions, comparedOffsets, task -> scan.getEndOffsets()[task], subject + " lacks");
         for (String id : predecessors.listImporterIds(startOffsets)) {
             Map<Integer, Long> groupOffsets = predecessors.fetchGroupOffsets(id);
@@ -199,25 +212,26 @@ final class ResultCheck {
             };
             String mirrorNote =
                     isMirrored ? "The mirror does not show the last input offsets of application " + id + ". " : "";
-            missing = missing.or(() -> describeUncomparedPayments(
-                            positions,
-                            comparedOffsets,
-                            task -> groupOffsets.getOrDefault(task, -1L),
-                            subject + " lacks"))
-                    .or(() -> describeUncomparedPayments(
-                            positions, comparedOffsets, maxOffsets, mirrorNote + subject + " can lack"));
+            if (missing.isEmpty()) {
+                missing = findUncomparedPayments(
+                        positions, comparedOffsets, task -> groupOffsets.getOrDefault(task, -1L), subject + " lacks");
+            }
+            if (missing.isEmpty()) {
+                missing = findUncomparedPayments(
+                        positions, comparedOffsets, maxOffsets, mirrorNote + subject + " can lack");
+            }
         }
         return missing;
     }
 
-    /** Describes the tasks with a payment from {@code comparedOffsets} to below {@code processedOffsets}. */
-    private Optional<String> describeUncomparedPayments(
+    /** Finds the tasks with a payment from {@code comparedOffsets} to below {@code processedOffsets}. */
+    private List<Loss> findUncomparedPayments(
             List<SnapshotPosition> positions,
             long[] comparedOffsets,
             IntToLongFunction processedOffsets,
             String messagePrefix) {
         long[] logEnds = input.fetchOffsets(Cluster.Bound.HIGH_WATERMARK);
-        return PlanReview.joinFindings(
+        return PlanReview.appendRemedy(
                 positions.stream()
                         .map(SnapshotPosition::partition)
                         .filter(task -> comparedOffsets[task] < logEnds[task]
@@ -225,7 +239,8 @@ final class ResultCheck {
                                         task,
                                         comparedOffsets[task],
                                         Math.min(processedOffsets.applyAsLong(task), logEnds[task])))
-                        .map(task -> messagePrefix + " results of task " + task + " since the backup"),
+                        .map(task -> Risk.DIFFERENT_RESULTS.createLoss(
+                                task, messagePrefix + " results of task " + task + " since the backup")),
                 "So the replay cannot be verified, and a repeated import or a longer window can turn accepted payments into duplicates. If the old application is running, stop it and repeat this command."
                         + " Otherwise restore a later backup, or restore into a new application and apply the import or the window after its cut-over");
     }

@@ -65,7 +65,11 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
         try (Log log = cluster.openLog(applicationId)) {
             // Another worker can have reported the payments.
             ImportHistory history = ImportHistory.readHistory(cluster, applicationId);
-            List<Long> reported = history.findRetiredInput().map(RetiredInput::endOffsets).orElse(null); if (reported == null) { return Optional.empty(); }
+            List<Long> reported =
+                    history.findRetiredInput().map(RetiredInput::endOffsets).orElse(null);
+            if (reported == null) {
+                return Optional.empty();
+            }
             ApplicationMetadata metadata = ApplicationMetadata.readControlTopic(cluster, log, applicationId);
             int taskCount = metadata.getTaskCount(applicationId);
             // A partitioner that takes a hash modulo the partition count preserves the remainder modulo this number.

@@ -3,6 +3,7 @@ package dev.attest.migration;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.OffsetRange;
+import dev.attest.plan.Loss;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +47,7 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
             checkImports(logStarts);
         }
         Optional.ofNullable(replay.positions().get(0).content()).ifPresent(this::checkOutput);
-        review.checkRisk(Risk.SKIPPED_RESULTS, this::describeDivergedInput);
+        review.checkTasks(Risk.SKIPPED_RESULTS, this::findDivergedInput);
 
         ExportedInput exported =
                 new ExportedInput(replay.tasks(), input, restore, replay.tasks().observeApplications());
@@ -64,9 +65,11 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
             review.checkRisk(Risk.MISSING_IMPORTS, () -> predecessors.describeMissingImports(replay.getStartOffsets()));
         }
         review.requireAcceptance();
-        if (review.isWaived(Risk.SKIPPED_RESULTS)) { replay.tasks().readHistory().removeRetiredInput(replay.tasks().getLog()); }
-retired.ifPresent(value ->
-                replay.tasks().readHistory().writeRetiredInput(replay.tasks().getLog(), value));
+        ImportHistory history = replay.tasks().readHistory();
+        if (review.isWaived(Risk.SKIPPED_RESULTS)) {
+            history.removeRetiredInput(replay.tasks().getLog());
+        }
+        retired.ifPresent(value -> history.writeRetiredInput(replay.tasks().getLog(), value));
     }
 
     private void checkTask(int task, OffsetRange retained) {
@@ -127,14 +130,16 @@ retired.ifPresent(value ->
         }
     }
 
-    private Optional<String> describeDivergedInput() {
-        return PlanReview.joinFindings(
+    private List<Loss> findDivergedInput() {
+        return PlanReview.appendRemedy(
                 replay.positions().stream()
                         .filter(position ->
                                 phases.getHandover(position.partition()).equals(HandoverState.HELD)
                                         && InputFingerprint.hasDiverged(replay.input(), position))
-                        .map(position -> "The backup reflects other records below offset " + position.nextOffset()
-                                + " than " + replay.input().getPartition(position.partition()) + " has"),
+                        .map(position -> Risk.SKIPPED_RESULTS.createLoss(
+                                position.partition(),
+                                "The backup reflects other records below offset " + position.nextOffset() + " than "
+                                        + replay.input().getPartition(position.partition()) + " has")),
                 "Kafka has lost or compacted some, and other payments can have their offsets. Restore an earlier backup, or copy the payments that this one lacks to a new input topic");
     }
 }

@@ -1,9 +1,9 @@
 package dev.attest.migration;
 
+import dev.attest.control.HaltNote;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.Log;
-import dev.attest.recovery.HaltNote;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Objects;

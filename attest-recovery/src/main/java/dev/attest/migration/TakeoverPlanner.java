@@ -1,10 +1,11 @@
 package dev.attest.migration;
 
+import dev.attest.control.InputRange;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayDigest;
+import dev.attest.plan.Loss;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -31,12 +32,12 @@ final class TakeoverPlanner {
     /**
      * @param resultOffsets by task, the offset of the first payment that gets a new result
      * @param expectedDigests by task, what the replay below that offset must reproduce
-     * @param lostPayments describes old results that the replay cannot reproduce, because the input lacks their payments
+     * @param lostPayments old results that the replay cannot reproduce, because the input lacks their payments
      */
     record Takeover(
             SortedMap<Integer, Long> resultOffsets,
             SortedMap<Integer, ReplayDigest> expectedDigests,
-            Optional<String> lostPayments) {
+            List<Loss> lostPayments) {
         /** No result is compared, and the old group or the snapshot gives the offsets. */
         static final Takeover UNCOMPARED = planTakeover(List.of(), false);
     }
@@ -50,7 +51,7 @@ final class TakeoverPlanner {
     static Takeover planTakeover(List<TaskResults> tasks, boolean followsGroup) {
         SortedMap<Integer, Long> offsets = new TreeMap<>();
         SortedMap<Integer, ReplayDigest> digests = new TreeMap<>();
-        List<String> losses = new ArrayList<>();
+        List<Loss> losses = new ArrayList<>();
         for (TaskResults results : tasks) {
             boolean isContinued = followsGroup || (results.digest().count() > 0 && results.isComplete());
             offsets.put(results.task(), isContinued ? results.endOffset() : results.startOffset());
@@ -58,41 +59,49 @@ final class TakeoverPlanner {
                 digests.put(results.task(), results.digest());
             }
             if (isContinued && results.mayHaveLostPayments()) {
-                losses.add("In task " + results.task() + ", the output ends with results from offset "
-                        + results.endOffset() + " on whose payments the input lacks");
+                losses.add(Risk.DIFFERENT_RESULTS.createLoss(
+                        results.task(),
+                        "The output ends with results from offset " + results.endOffset()
+                                + " on whose payments the input lacks"));
             }
         }
         return new Takeover(
                 offsets,
                 digests,
-                PlanReview.joinFindings(
+                PlanReview.appendRemedy(
                         losses.stream(),
                         "They are another application's, or the input has lost payments, which the restored totals would lack"));
     }
 
-    /** Describes each task whose {@code actual} results differ from the {@code expected} ones. */
-    static Optional<String> describeDifferences(
+    /** Returns a loss for each task whose {@code actual} results differ from the {@code expected} ones. */
+    static List<Loss> findDifferences(
             SortedMap<Integer, ReplayDigest> expected, IntFunction<ReplayDigest> actual, boolean comparesTotals) {
-        return PlanReview.joinFindings(
+        return PlanReview.appendRemedy(
                 expected.entrySet().stream()
                         .flatMap(task -> Stream.ofNullable(
                                         task.getValue().describeDifference(actual.apply(task.getKey()), comparesTotals))
-                                .map(difference -> "In task " + task.getKey() + ", " + difference)),
+                                .map(difference -> Risk.DIFFERENT_RESULTS.createLoss(task.getKey(), difference))),
                 "Restore a later backup, or into a new application with the window, the partitioner and the imports that the old one had at those payments."
                         + " Apply a later import or window after the cut-over, which then needs "
                         + Risk.MISSING_IMPORTS.getOption() + " or " + Risk.SHORTER_WINDOW.getOption());
     }
 
-    /** Describes each pending task that replays past {@code offsets}, because an earlier run has followed another group. */
-    static Optional<String> describeOverrun(List<HandoverState> handovers, long[] offsets) {
-        return PlanReview.joinFindings(
+    /** Returns a loss for each pending task that replays past {@code offsets}, because an earlier run has followed another group. */
+    static List<Loss> findOverruns(String topic, List<HandoverState> handovers, long[] offsets) {
+        return PlanReview.appendRemedy(
                 IntStream.range(0, offsets.length)
                         .filter(task -> !handovers.get(task).isFinal()
                                 && handovers.get(task).endOffset() > offsets[task])
-                        .mapToObj(
-                                task -> "An earlier run has let task " + task + " replay without results up to offset "
+                        .mapToObj(task -> Risk.SKIPPED_RESULTS.createLoss(
+                                task,
+                                "An earlier run has let task " + task + " replay without results up to offset "
                                         + handovers.get(task).endOffset()
-                                        + ", but the old system is only known to have reached " + offsets[task]),
+                                        + ", but the old system is only known to have reached " + offsets[task],
+                                new InputRange(
+                                        topic,
+                                        task,
+                                        offsets[task],
+                                        handovers.get(task).endOffset()))),
                 "Let the old system run past the replay, and name its group in --start-from-group; or import the snapshot into a new application");
     }
 }
