@@ -89,7 +89,11 @@ public final class ApplicationTasks implements AutoCloseable {
     /** Waits for {@code timeout}, because the first worker sets the level after it has created the topics. */
     void requireFeatureLevel(FeatureLevel expected, Duration timeout) {
         long deadlineMs = cluster.getClock().getMonotonicMs() + timeout.toMillis();
-        for (FeatureLevel actual; !(actual = readMetadata().control().getFeatureLevel()).isAtLeast(expected); ) {
+        while (true) {
+            FeatureLevel actual = readMetadata().control().getFeatureLevel();
+            if (actual.isAtLeast(expected)) {
+                return;
+            }
             if (cluster.getClock().getMonotonicMs() >= deadlineMs) {
                 throw new ConfigurationException("The application has feature level " + actual.getNumber()
                         + ", and this command needs " + expected.getNumber()

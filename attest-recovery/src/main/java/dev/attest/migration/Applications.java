@@ -36,8 +36,8 @@ final class Applications {
         topics = new TreeMap<>(cluster.listTopics());
     }
 
-    /** Returns the topic IDs by name. */
-    SortedMap<String, Uuid> getTopics() {
+    /** Returns the topic IDs, sorted by name. */
+    Map<String, Uuid> getTopics() {
         return topics;
     }
 

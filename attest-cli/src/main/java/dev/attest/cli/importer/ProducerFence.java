@@ -3,6 +3,7 @@ package dev.attest.cli.importer;
 import dev.attest.cli.BatchIterator;
 import dev.attest.config.ConfigurationException;
 import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
@@ -127,6 +128,7 @@ final class ProducerFence {
         List<TransactionListing> listings = ClusterAdmin.listAllTransactions(admin).stream()
                 .filter(listing -> !isSession(listing.transactionalId(), topics))
                 .filter(listing -> !listing.transactionalId().endsWith(STATE_FLAG_SUFFIX))
+                .filter(listing -> !listing.transactionalId().equals(LocalCluster.TRANSACTIONAL_ID))
                 .toList();
         Predicate<TransactionListing> isOld = listing -> groupProducerIds.contains(listing.producerId())
                 || isOldProducer(

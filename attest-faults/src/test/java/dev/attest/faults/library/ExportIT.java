@@ -170,7 +170,7 @@ class ExportIT {
                     ? job.startWorker(PreviousRelease.VERSION_0_1_0.buildLauncher())
                     : job.startWorker();
             for (int round = 0; round < 10; round++) {
-                job.sendEvents(2_000, settings -> settings.setEventTime(0, 10));
+                job.sendEvents(2_000, settings -> settings.setEventTime(MigratingApplication.START_MS, 10));
                 job.checkResults();
             }
             worker.stop();
@@ -178,7 +178,7 @@ class ExportIT {
             assertThat(ExportedState.exportJob(job, directory.resolve(name + "-export"))
                             .readRows("ids", "timestamp_ms"))
                     .isEqualTo(IntStream.rangeClosed(99, 199)
-                            .mapToObj(second -> List.of(second + "000"))
+                            .mapToObj(second -> List.of(Long.toString(MigratingApplication.START_MS + 1000L * second)))
                             .collect(Collectors.toSet()));
 
             TopicPartition changelog = new TopicPartition(name + "-changelog", 0);

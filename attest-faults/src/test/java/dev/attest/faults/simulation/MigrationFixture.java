@@ -77,6 +77,7 @@ final class MigrationFixture {
     private final Map<String, Total> totals = new TreeMap<>();
     private long timeSeconds = Scheduler.START_EPOCH_MS / 1000 - 1_000_000;
     private boolean killsCommands;
+    private int killCount;
 
     MigrationFixture(long seed, Path directory) {
         this.directory = directory;
@@ -87,6 +88,10 @@ final class MigrationFixture {
     /** From now on, each command is killed at random steps, and repeated until it ends. */
     void enableKills() {
         killsCommands = true;
+    }
+
+    int getKillCount() {
+        return killCount;
     }
 
     void runCommand(Command command) {
@@ -115,6 +120,7 @@ final class MigrationFixture {
             command.run(process);
             return true;
         } catch (SimulatedCrash e) {
+            killCount++;
             return false;
         } catch (IOException | InterruptedException e) {
             throw new AssertionError(e);
@@ -221,7 +227,8 @@ final class MigrationFixture {
         for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS && actual.get().size() < expected.size(); elapsedMs += 1_000) {
             scheduler.runFor(1_000);
         }
-        scheduler.runFor(3_000);
+        // A surplus result can follow the timeout of a transaction.
+        scheduler.runFor(15_000);
         assertThat(actual.get()).containsExactlyElementsOf(expected);
     }
 

@@ -18,6 +18,7 @@ import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportContent;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +65,8 @@ class MigrationSimulationTest {
         }
     }
 
+    private static final IntSummaryStatistics KILL_COUNTS = new IntSummaryStatistics();
+
     @TempDir
     Path directory;
 
@@ -71,6 +75,11 @@ class MigrationSimulationTest {
     @BeforeEach
     void createFixture() {
         fixture = new MigrationFixture(1, directory);
+    }
+
+    @AfterAll
+    static void requireKills() {
+        assertThat(KILL_COUNTS.getSum()).as("killed commands").isGreaterThanOrEqualTo(KILL_COUNTS.getCount());
     }
 
     static LongStream listSeeds() {
@@ -89,6 +98,7 @@ class MigrationSimulationTest {
             case NEW_INPUT -> moveToNewInput(taskCount);
             default -> restoreBackup(procedure, taskCount);
         }
+        KILL_COUNTS.accept(fixture.getKillCount());
     }
 
     private void restoreBackup(Procedure procedure, int taskCount) {
@@ -329,6 +339,7 @@ class MigrationSimulationTest {
         scheduleDisturbance(job, isStopped);
         return () -> {
             isStopped.set(true);
+            job.restartWorker(MigrationFixture.WINDOW);
             fixture.sendPayments(job.input, 40);
         };
     }

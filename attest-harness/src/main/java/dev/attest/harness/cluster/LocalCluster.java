@@ -23,6 +23,9 @@ import org.apache.kafka.common.Uuid;
  * the first three brokers are also the controllers. A directory that held a cluster before keeps its data.
  */
 public final class LocalCluster implements AutoCloseable {
+    /** The transactional ID that the start of a cluster initializes. It never writes. */
+    public static final String TRANSACTIONAL_ID = "local-cluster";
+
     private static final String HOST = "127.0.0.1";
     private static final int MAX_CONTROLLER_COUNT = 3;
 
@@ -96,7 +99,7 @@ public final class LocalCluster implements AutoCloseable {
             cluster.waitForBrokers();
             // The first lookup of a transaction coordinator creates __transaction_state.
             ClusterAdmin.getResult(
-                    cluster.admin.fenceProducers(List.of("local-cluster")).all());
+                    cluster.admin.fenceProducers(List.of(TRANSACTIONAL_ID)).all());
             return cluster;
         } catch (RuntimeException e) {
             cluster.close();
