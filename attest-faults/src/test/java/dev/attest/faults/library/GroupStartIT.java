@@ -122,7 +122,7 @@ class GroupStartIT {
                             () -> producer.sendOffsetsToTransaction(Map.of(input, new OffsetAndMetadata(40)), member))
                     .isInstanceOf(ProducerFencedException.class);
             Map<String, Object> unfencedSettings = new HashMap<>(producerSettings);
-            unfencedSettings.put("transactional.id", "unfenced-" + protocol);
+            unfencedSettings.put("transactional.id", groupId + "-unfenced");
             try (var unfenced = new KafkaProducer<>(unfencedSettings, new StringSerializer(), new StringSerializer())) {
                 unfenced.initTransactions();
                 unfenced.beginTransaction();

@@ -2,7 +2,6 @@ package dev.attest.faults.library;
 
 import static dev.attest.faults.library.MigratingApplication.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
@@ -11,8 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,75 +29,6 @@ class RestoreExactnessIT {
     @BeforeAll
     static void startCluster() {
         cluster = MigratingApplication.startCluster(directory);
-    }
-
-    @Test
-    void importOfAnAcceptedIdMustFollowTheReplay() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "backfilled", "backfilled", 1);
-                var early = new MigratingApplication(cluster, directory, "early", "backfilled", 1);
-                var late = new MigratingApplication(cluster, directory, "late", "backfilled", 1)) {
-            early.startWorker("--await-cutover", "--output=backfilled-output");
-            ExportedState backup = restoreFirstPayment(source, early);
-            List<Path> ids = importAcceptedId(source, early);
-
-            assertThat(early.cutOver(backup).requireExitCode(1)).contains("another status", "--accept-missing-imports");
-
-            late.startWorker("--await-cutover", "--output=backfilled-output");
-            late.importFiles(backup.listFiles("")).requireExitCode(0);
-            late.cutOver(backup, "--accept-missing-imports").requireExitCode(0);
-            late.importFiles(ids).requireExitCode(0);
-            source.sendPayment(0, "m", "next", 1);
-            assertThat(source.readResults(3)).hasSize(3).last().asString().contains("\"total_minor\":111,");
-        }
-    }
-
-    @Test
-    void differentResultsInAnotherOutputFailTheCutover() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "compared", "compared", 1);
-                var target = new MigratingApplication(cluster, directory, "separate", "compared", 1)) {
-            target.startWorker("--await-cutover");
-            ExportedState backup = restoreFirstPayment(source, target);
-            importAcceptedId(source, target);
-
-            assertThat(target.cutOver(backup, "--accept-provisional-results").requireExitCode(1))
-                    .contains("another status", "separate-output");
-            target.cutOver(backup).requireExitCode(1);
-            target.cutOver(backup, "--accept-different-results").requireExitCode(0);
-        }
-    }
-
-    @Test
-    void outputOfAResetApplicationIsCompared() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "deleted", "deleted", 1);
-                var target = new MigratingApplication(cluster, directory, "restored", "deleted", 1)) {
-            target.startWorker("--await-cutover");
-            ExportedState backup = restoreFirstPayment(source, target);
-            importAcceptedId(source, target);
-            await().atMost(MigratingApplication.TIMEOUT)
-                    .untilAsserted(() ->
-                            source.getJob().runCommand("reset", "--execute").requireExitCode(0));
-
-            assertThat(target.cutOver(backup, "--accept-missing-imports", "--accept-provisional-results")
-                            .requireExitCode(1))
-                    .contains("another status", "restored-output");
-        }
-    }
-
-    @Test
-    void repeatedImportIsRefusedWithoutTheOldResults() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "expired", "expired", 1);
-                var target = new MigratingApplication(cluster, directory, "unverified", "expired", 1)) {
-            target.startWorker("--await-cutover", "--output=expired-output");
-            ExportedState backup = restoreFirstPayment(source, target);
-            importAcceptedId(source, target);
-            ClusterAdmin.getResult(cluster.getAdmin()
-                    .deleteRecords(Map.of(new TopicPartition("expired-output", 0), RecordsToDelete.beforeOffset(-1)))
-                    .all());
-
-            assertThat(target.cutOver(backup).requireExitCode(2)).contains("cannot be verified");
-            target.cutOver(backup, "--accept-different-results").requireExitCode(0);
-            assertThat(source.readResults(1).get(0)).contains("\"second\"");
-        }
     }
 
     @Test
@@ -194,24 +122,6 @@ class RestoreExactnessIT {
     }
 
     @Test
-    void rowsOfAnAbandonedImportRequireAComparedReplay() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "confirmed", "confirmed", 1);
-                var target = new MigratingApplication(cluster, directory, "abandoned", "confirmed", 1)) {
-            target.startWorker("--await-cutover");
-            ExportedState backup = restoreFirstPayment(source, target);
-            source.sendPayment(0, "m", "second", 10);
-            assertThat(source.readResults(2).get(1)).contains("accepted");
-            source.stopWorker();
-            List<Path> ids = List.of(Files.writeString(
-                    directory.resolve("abandoned.csv"), ID_HEADER + "m,second," + START_MS + "\nm,a,yesterday\n"));
-            target.importFiles(ids).requireExitCode(2);
-            target.importFiles(ids, "--abandon").requireExitCode(0);
-
-            assertThat(target.cutOver(backup).requireExitCode(2)).contains("--accept-provisional-results");
-        }
-    }
-
-    @Test
     void cutoverWaitsForPaymentsThatWereCopiedToANewInput() throws IOException {
         int copyCount = 500_000;
         try (var source = new MigratingApplication(cluster, directory, "former.input", "former.input", 1);
@@ -263,18 +173,5 @@ class RestoreExactnessIT {
         ExportedState backup = source.exportState();
         target.importFiles(backup.listFiles("")).requireExitCode(0);
         return backup;
-    }
-
-    /** Lets {@code source} accept a payment, and then imports its ID into both applications. */
-    private static List<Path> importAcceptedId(MigratingApplication source, MigratingApplication target)
-            throws IOException {
-        source.sendPayment(0, "m", "second", 10);
-        source.waitForPublishedOffset(2);
-        List<Path> ids = List.of(
-                Files.writeString(Files.createTempFile(directory, "ids", ".csv"), ID_HEADER + "m,second," + START_MS));
-        source.importFiles(ids).requireExitCode(0);
-        source.stopWorker();
-        target.importFiles(ids).requireExitCode(0);
-        return ids;
     }
 }

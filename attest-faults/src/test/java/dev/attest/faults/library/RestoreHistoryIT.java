@@ -10,7 +10,6 @@ import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -26,8 +25,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restore continues the history that its backup reflects, or is refused. */
 class RestoreHistoryIT {
-    private static final long DAY_MS = Duration.ofDays(1).toMillis();
-    private static final long LATER_MS = START_MS + 8 * DAY_MS;
 
     @TempDir
     static Path directory;
@@ -38,50 +35,6 @@ class RestoreHistoryIT {
     @BeforeAll
     static void startCluster() {
         cluster = MigratingApplication.startCluster(directory);
-    }
-
-    @Test
-    void backupAheadOfTheResultsAndTheGroupIsRefused() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "ahead", "ahead", 1);
-                var target = new MigratingApplication(cluster, directory, "behind", "ahead", 1)) {
-            source.startWorker();
-            target.startWorker("--await-cutover", "--output=ahead-output");
-            source.sendPayment(0, "m", "a", 100);
-            source.sendPayment(0, "m", "b", 10);
-            assertThat(source.readResults(2)).hasSize(2);
-            source.stopWorker();
-            ExportedState backup = source.exportState();
-            target.importFiles(backup.listFiles("")).requireExitCode(0);
-            deleteRecords("ahead-output");
-            resetGroup("ahead", 1);
-
-            assertThat(target.cutOver(backup).requireExitCode(2)).contains("end at offset 1");
-            assertThat(target.cutOver(backup, "--start-from-group=ahead").requireExitCode(2))
-                    .contains("end at offset 1");
-            assertThat(target.cutOver(backup, "--accept-different-results").requireExitCode(2))
-                    .contains("--skip-results");
-            target.cutOver(backup, "--skip-results").requireExitCode(0);
-        }
-    }
-
-    @Test
-    void groupThatTrailsTheResultsRefusesNothing() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "trailing", "trailing", 1);
-                var target = new MigratingApplication(cluster, directory, "following", "trailing", 1)) {
-            source.startWorker();
-            target.startWorker("--await-cutover", "--output=trailing-output");
-            source.sendPayment(0, "m", "a", 100);
-            assertThat(source.readResults(1)).hasSize(1);
-            source.stopWorker();
-            ExportedState backup = source.exportState();
-            target.importFiles(backup.listFiles("")).requireExitCode(0);
-            resetGroup("trailing", 0);
-
-            target.cutOver(backup, "--start-from-group=trailing").requireExitCode(0);
-            source.sendPayment(0, "m", "b", 10);
-
-            assertThat(source.readResults(2).get(1)).contains("\"total_minor\":110,");
-        }
     }
 
     @Test
@@ -102,70 +55,6 @@ class RestoreHistoryIT {
             target.importFiles(backup.listFiles("")).requireExitCode(0);
 
             assertThat(target.cutOver(backup).requireExitCode(2)).contains("other records below offset 1");
-        }
-    }
-
-    @Test
-    void repeatedImportExpiresNoIdBeforeTheReplay() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "retried", "retried", 1);
-                var target = new MigratingApplication(cluster, directory, "replayed", "retried", 1);
-                var reversed = new MigratingApplication(cluster, directory, "reversed", "retried", 1)) {
-            source.startWorker();
-            target.startWorker("--await-cutover");
-            source.sendPayment(0, "m", "a", 100);
-            source.sendPayment(0, "m", "renewed", 10);
-            assertThat(source.readResults(2)).hasSize(2);
-            ExportedState backup = source.exportState();
-            source.sendPayment(0, "m", "a", 100);
-            assertThat(source.readResults(3).get(2)).contains("duplicate");
-            List<Path> ids = List.of(Files.writeString(
-                    directory.resolve("later.csv"), "merchant_id,payment_id,timestamp_ms\nm,renewed," + LATER_MS));
-            source.importFiles(ids).requireExitCode(0);
-            source.sendRecords(List.of(source.createPayment(0, "m", "renewed", 10, LATER_MS)));
-            List<String> expected = source.readResults(4).subList(2, 4);
-            source.stopWorker();
-
-            target.importFiles(backup.listFiles("")).requireExitCode(0);
-            target.importFiles(ids).requireExitCode(0);
-            target.cutOver(backup, "--accept-provisional-results").requireExitCode(0);
-            assertThat(target.readResults(2)).isEqualTo(expected).allMatch(result -> result.contains("duplicate"));
-
-            reversed.startWorker("--await-cutover");
-            reversed.importFiles(ids).requireExitCode(0);
-            assertThat(reversed.importFiles(backup.listFiles("")).requireExitCode(2))
-                    .contains("Import the backup first");
-        }
-    }
-
-    @Test
-    void repeatedImportShortensNoWindow() throws IOException {
-        try (var source = new MigratingApplication(cluster, directory, "stamped", "stamped", 1);
-                var target = new MigratingApplication(cluster, directory, "restamped", "stamped", 1)) {
-            source.startWorker();
-            target.startWorker("--await-cutover");
-            source.sendPayment(0, "m", "renewed", 100);
-            assertThat(source.readResults(1)).hasSize(1);
-            ExportedState backup = source.exportState();
-            source.sendRecords(List.of(source.createPayment(0, "m", "later", 1, LATER_MS)));
-            assertThat(source.readResults(2)).hasSize(2);
-            List<Path> ids = List.of(Files.writeString(
-                    directory.resolve("stamps.csv"),
-                    "merchant_id,payment_id,timestamp_ms\nm,renewed," + (START_MS + DAY_MS) + "\nm,renewed,"
-                            + (LATER_MS - 2 * DAY_MS) + "\nm,other," + (LATER_MS + 2 * DAY_MS)));
-            source.importFiles(ids).requireExitCode(0);
-            source.sendRecords(List.of(
-                    source.createPayment(0, "m", "backlog", 10, LATER_MS),
-                    source.createPayment(0, "m", "renewed", 100, LATER_MS + 3 * DAY_MS),
-                    source.createPayment(0, "m", "backlog", 10, LATER_MS + 8 * DAY_MS)));
-            List<String> expected = source.readResults(5).subList(1, 5);
-            source.stopWorker();
-
-            target.importFiles(backup.listFiles("")).requireExitCode(0);
-            target.importFiles(ids).requireExitCode(0);
-            target.cutOver(backup, "--accept-provisional-results").requireExitCode(0);
-
-            assertThat(expected.subList(2, 4)).allMatch(result -> result.contains("duplicate"));
-            assertThat(target.readResults(4)).isEqualTo(expected);
         }
     }
 

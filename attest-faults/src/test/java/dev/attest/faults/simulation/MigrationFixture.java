@@ -11,8 +11,12 @@ import dev.attest.execution.InputPhase;
 import dev.attest.log.Topics;
 import dev.attest.migration.ApplicationTasks;
 import dev.attest.migration.Cluster;
+import dev.attest.migration.Cutover;
+import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Exporter;
 import dev.attest.migration.Importer;
+import dev.attest.migration.OldSystem;
+import dev.attest.migration.TopicView;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
 import dev.attest.recovery.ChangelogSource;
@@ -43,6 +47,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -53,6 +58,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Several payments applications on one simulated cluster, their commands, and a model of the expected results. */
 final class MigrationFixture {
@@ -64,7 +70,23 @@ final class MigrationFixture {
     /** A payment with the result that one uninterrupted application gives it. */
     record ExpectedResult(TopicPartition partition, long offset, String value) {}
 
-    static final Duration WINDOW = Duration.ofSeconds(200);
+    /** A group without members or producers to fence, like that of an attest application. */
+    private record MemberlessGroup(TopicView input, String groupId) implements OldSystem {
+        @Override
+        public String getGroupId() {
+            return groupId;
+        }
+
+        @Override
+        public void reportFenceGap(String outputTopic) {}
+
+        @Override
+        public Optional<Map<Integer, Long>> pollFinalOffsets(@Nullable String outputTopic, boolean isKnownStopped) {
+            return Optional.of(input.fetchGroupOffsets(groupId));
+        }
+    }
+
+    static final Duration WINDOW = Duration.ofSeconds(210);
     static final PrintWriter OUTPUT = new PrintWriter(Writer.nullWriter());
     private static final long TIMEOUT_MS = 120_000;
 
@@ -142,9 +164,7 @@ final class MigrationFixture {
                     topic,
                     Partitioner.MURMUR2.selectPartition(
                             key, listPartitions(topic).size()));
-            String value = "{\"payment_id\":\"%s\",\"amount_minor\":%d,\"currency\":\"EUR\"}".formatted(id, amount);
-            var record =
-                    new ProducerRecord<>(topic, partition.partition(), 1000 * timeSeconds, key, value.getBytes(UTF_8));
+            var record = createPayment(partition, merchant, id, amount, 1000 * timeSeconds);
             long offset = cluster.append(record);
             if (scheduler.drawChance(0.1)) {
                 abortRecord(record);
@@ -169,6 +189,24 @@ final class MigrationFixture {
                                     partition.partition(),
                                     offset)));
         }
+    }
+
+    static ProducerRecord<byte[], byte[]> createPayment(
+            TopicPartition partition, String merchant, String id, long amount, long timestampMs) {
+        String value = "{\"payment_id\":\"%s\",\"amount_minor\":%d,\"currency\":\"EUR\"}".formatted(id, amount);
+        return new ProducerRecord<>(
+                partition.topic(), partition.partition(), timestampMs, merchant.getBytes(UTF_8), value.getBytes(UTF_8));
+    }
+
+    static Command createCutover(CutoverRequest request, @Nullable String groupId) {
+        return process -> Cutover.runCutover(
+                process,
+                request,
+                groupId == null
+                        ? null
+                        : new MemberlessGroup(TopicView.requireInput(process, request.inputTopic()), groupId),
+                Optional::empty,
+                OUTPUT);
     }
 
     void abortRecord(ProducerRecord<byte[], byte[]> record) {
@@ -220,16 +258,21 @@ final class MigrationFixture {
                 .sorted(Comparator.comparing(result -> result.partition().partition()))
                 .map(ExpectedResult::value)
                 .toList();
+        assertThat(readResults(topic, expected.size())).containsExactlyElementsOf(expected);
+    }
+
+    /** Returns all results of {@code topic} by partition, after waiting for {@code expectedCount}. */
+    List<String> readResults(String topic, int expectedCount) {
         Supplier<List<String>> actual = () -> listPartitions(topic).stream()
                 .flatMap(partition -> partition.readCommitted(0).stream())
                 .map(record -> new String(record.value(), UTF_8))
                 .toList();
-        for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS && actual.get().size() < expected.size(); elapsedMs += 1_000) {
+        for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS && actual.get().size() < expectedCount; elapsedMs += 1_000) {
             scheduler.runFor(1_000);
         }
         // A surplus result can follow the timeout of a transaction.
         scheduler.runFor(15_000);
-        assertThat(actual.get()).containsExactlyElementsOf(expected);
+        return actual.get();
     }
 
     /** A payments application with one worker. */
@@ -322,11 +365,12 @@ final class MigrationFixture {
         }
 
         void importFiles(List<Path> files) {
-            runCommand(process -> Importer.importFiles(
-                    process,
-                    new Importer.Request(
-                            id, input, files, Partitioner.MURMUR2, directory, Duration.ofMillis(TIMEOUT_MS), 1),
-                    OUTPUT));
+            runCommand(process -> Importer.importFiles(process, createImport(files), OUTPUT));
+        }
+
+        Importer.Request createImport(List<Path> files) {
+            return new Importer.Request(
+                    id, input, files, Partitioner.MURMUR2, directory, Duration.ofMillis(TIMEOUT_MS), 1);
         }
 
         /** Returns the reason of each halted task. */

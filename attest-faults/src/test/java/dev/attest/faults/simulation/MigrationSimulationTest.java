@@ -7,21 +7,15 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.execution.InputPhase;
 import dev.attest.faults.simulation.MigrationFixture.Job;
 import dev.attest.log.PublishedOffset;
-import dev.attest.migration.Cluster;
-import dev.attest.migration.Cutover;
 import dev.attest.migration.CutoverRequest;
-import dev.attest.migration.OldSystem;
 import dev.attest.migration.Reset;
 import dev.attest.migration.RetiredInput;
-import dev.attest.migration.TopicView;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportContent;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -47,22 +41,6 @@ class MigrationSimulationTest {
         RESTORE_TO_NEW_OUTPUT,
         NEW_INPUT,
         FOREIGN_SNAPSHOT
-    }
-
-    /** A group without members or producers to fence, like that of an attest application. */
-    private record MemberlessGroup(Cluster cluster) implements OldSystem {
-        @Override
-        public String getGroupId() {
-            return "old";
-        }
-
-        @Override
-        public void reportFenceGap(String outputTopic) {}
-
-        @Override
-        public Optional<Map<Integer, Long>> pollFinalOffsets(@Nullable String outputTopic, boolean isKnownStopped) {
-            return Optional.of(TopicView.requireInput(cluster, "input").fetchGroupOffsets("old"));
-        }
     }
 
     private static final IntSummaryStatistics KILL_COUNTS = new IntSummaryStatistics();
@@ -361,11 +339,6 @@ class MigrationSimulationTest {
     }
 
     private static MigrationFixture.Command createCutover(CutoverRequest request, boolean followsGroup) {
-        return cluster -> Cutover.runCutover(
-                cluster,
-                request,
-                followsGroup ? new MemberlessGroup(cluster) : null,
-                Optional::empty,
-                MigrationFixture.OUTPUT);
+        return MigrationFixture.createCutover(request, followsGroup ? "old" : null);
     }
 }

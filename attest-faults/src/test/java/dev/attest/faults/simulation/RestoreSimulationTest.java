@@ -1,0 +1,329 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.config.ConfigurationException;
+import dev.attest.faults.simulation.MigrationFixture.Job;
+import dev.attest.log.PublishedOffset;
+import dev.attest.migration.CutoverRequest;
+import dev.attest.migration.Importer;
+import dev.attest.migration.Reset;
+import dev.attest.migration.Risk;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore continues the history that its backup reflects, or is refused. Application "old" has accepted one payment of 100. */
+class RestoreSimulationTest {
+    private static final long START_MS = 1_700_000_000_000L;
+
+    /** The window has 7 of these. */
+    private static final long PERIOD_MS = MigrationFixture.WINDOW.toMillis() / 7;
+
+    private static final long LATER_MS = START_MS + 8 * PERIOD_MS;
+
+    @TempDir
+    Path directory;
+
+    private MigrationFixture fixture;
+    private Job old;
+    private Path backup;
+    private int fileCount;
+
+    @BeforeEach
+    void createFixture() {
+        fixture = new MigrationFixture(1, directory);
+    }
+
+    @Test
+    void importOfAnAcceptedIdMustFollowTheReplay() {
+        exportFirstPayment();
+        Job early = restoreBackup("early", "output");
+        List<Path> ids = importAcceptedId(early);
+        assertFailure(() -> cutOver(early, null), "another status", "--accept-missing-imports");
+
+        Job late = restoreBackup("late", "output");
+        cutOver(late, null, Risk.MISSING_IMPORTS);
+        late.importFiles(ids);
+        sendPayment("next", 1, START_MS);
+
+        assertThat(fixture.readResults("output", 3))
+                .hasSize(3)
+                .last()
+                .asString()
+                .contains("\"total_minor\":111,");
+    }
+
+    @Test
+    void differentResultsInAnotherOutputFailTheCutover() {
+        exportFirstPayment();
+        Job next = restoreBackup("new", "new-output");
+        importAcceptedId(next);
+
+        assertFailure(() -> cutOver(next, null, Risk.PROVISIONAL_RESULTS), "another status", "new-output");
+        assertFailure(() -> cutOver(next, null), "another status");
+        cutOver(next, null, Risk.DIFFERENT_RESULTS);
+    }
+
+    @Test
+    void outputOfAResetApplicationIsCompared() {
+        exportFirstPayment();
+        Job next = restoreBackup("new", "new-output");
+        importAcceptedId(next);
+        fixture.runCommand(cluster -> new Reset(cluster, "old", null, true).resetApplication(false));
+
+        assertFailure(
+                () -> cutOver(next, null, Risk.MISSING_IMPORTS, Risk.PROVISIONAL_RESULTS),
+                "another status",
+                "new-output");
+    }
+
+    @Test
+    void repeatedImportIsRefusedWithoutTheOldResults() {
+        exportFirstPayment();
+        Job next = restoreBackup("new", "output");
+        importAcceptedId(next);
+        deleteRecords("output");
+
+        assertRefusal(() -> cutOver(next, null), "cannot be verified");
+        cutOver(next, null, Risk.DIFFERENT_RESULTS);
+        assertThat(fixture.readResults("output", 1).get(0)).contains("\"second\"");
+    }
+
+    @Test
+    void rowsOfAnAbandonedImportRequireAComparedReplay() {
+        exportFirstPayment();
+        Job next = restoreBackup("new", "new-output");
+        sendPayment("second", 10, START_MS);
+        assertThat(fixture.readResults("output", 2).get(1)).contains("accepted");
+        old.killWorker();
+        List<Path> ids = writeIds("m,second," + START_MS, "m,a,yesterday");
+        assertRefusal(() -> next.importFiles(ids), "line 3");
+        fixture.runCommand(cluster -> Importer.abandonFiles(cluster, next.createImport(ids), MigrationFixture.OUTPUT));
+
+        assertRefusal(() -> cutOver(next, null), "--accept-provisional-results");
+    }
+
+    @Test
+    void backupAheadOfTheResultsAndTheGroupIsRefused() {
+        old = fixture.new Job("old", "input", "output", 1, false);
+        sendPayment("earlier", 10, START_MS);
+        exportAfterPayment(2);
+        old.killWorker();
+        Job next = restoreBackup("new", "output");
+        deleteRecords("output");
+        resetGroup("old", 1);
+
+        assertRefusal(() -> cutOver(next, null), "end at offset 1");
+        assertRefusal(() -> cutOver(next, "old"), "end at offset 1");
+        assertRefusal(() -> cutOver(next, null, Risk.DIFFERENT_RESULTS), "--skip-results");
+        cutOver(next, null, Risk.SKIPPED_RESULTS);
+    }
+
+    @Test
+    void groupThatTrailsTheResultsRefusesNothing() {
+        exportFirstPayment();
+        old.killWorker();
+        Job next = restoreBackup("new", "output");
+        resetGroup("old", 0);
+
+        cutOver(next, "old");
+        sendPayment("second", 10, START_MS);
+
+        assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":110,");
+    }
+
+    @Test
+    void repeatedImportExpiresNoIdBeforeTheReplay() {
+        old = fixture.new Job("old", "input", "output", 1, false);
+        sendPayment("renewed", 10, START_MS);
+        exportAfterPayment(2);
+        sendPayment("first", 100, START_MS);
+        assertThat(fixture.readResults("output", 3).get(2)).contains("duplicate");
+        List<Path> ids = writeIds("m,renewed," + LATER_MS);
+        old.importFiles(ids);
+        sendPayment("renewed", 10, LATER_MS);
+        List<String> expected = fixture.readResults("output", 4).subList(2, 4);
+
+        assertThat(replayAfterImport(ids, 2)).isEqualTo(expected).allMatch(result -> result.contains("duplicate"));
+
+        Job reversed = fixture.new Job("reversed", "input", "reversed-output", 1, true);
+        reversed.importFiles(ids);
+        assertRefusal(() -> reversed.importBackup(backup), "Import the backup first");
+    }
+
+    @Test
+    void repeatedImportShortensNoWindow() {
+        exportFirstPayment();
+        sendPayment("later", 1, LATER_MS);
+        assertThat(fixture.readResults("output", 2)).hasSize(2);
+        List<Path> ids = writeIds(
+                "m,first," + (START_MS + PERIOD_MS),
+                "m,first," + (LATER_MS - 2 * PERIOD_MS),
+                "m,other," + (LATER_MS + 2 * PERIOD_MS));
+        old.importFiles(ids);
+        sendPayment("backlog", 10, LATER_MS);
+        sendPayment("first", 100, LATER_MS + 3 * PERIOD_MS);
+        sendPayment("backlog", 10, LATER_MS + 8 * PERIOD_MS);
+        List<String> expected = fixture.readResults("output", 5).subList(1, 5);
+
+        assertThat(expected.subList(2, 4)).allMatch(result -> result.contains("duplicate"));
+        assertThat(replayAfterImport(ids, 4)).isEqualTo(expected);
+    }
+
+    @Test
+    void secondRestoreOfABackupReplacesTheFirst() {
+        Job first = runFirstRestore();
+        Job second = restoreBackup("second", "output");
+        sendPayment("later", 1, START_MS);
+        assertThat(fixture.readResults("output", 2)).hasSize(2);
+        first.killWorker();
+        resetGroup("first", 1);
+
+        cutOver(second, "first");
+        first.restartWorker(MigrationFixture.WINDOW);
+        sendPayment("next", 1, START_MS);
+
+        assertThat(fixture.readResults("output", 3))
+                .hasSize(3)
+                .last()
+                .asString()
+                .contains("\"next\"", "\"total_minor\":102,");
+        assertThat(first.readHalts().get(0)).contains("has been replaced");
+    }
+
+    @Test
+    void secondRestoreKeepsTheImportsOfTheFirst() {
+        Job first = runFirstRestore();
+        Job second = restoreBackup("second", "output");
+        importTotal(first);
+        first.killWorker();
+        assertRefusal(() -> cutOver(second, "first"), "Repeat its imports");
+        assertRefusal(() -> cutOver(second, null), "Repeat its imports");
+
+        importTotal(second);
+        cutOver(second, "first");
+        sendPayment("next", 1, START_MS);
+
+        assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":1101,");
+    }
+
+    /** The output has more partitions than the application has tasks. */
+    @Test
+    void backupOfARestoredApplicationNeedsNoImportOfItsPredecessor() {
+        fixture.cluster.createTopic("output", 3, 1 << 20);
+        old = fixture.new Job("old", "input", "output", 1, false);
+        importTotal(old);
+        exportAfterPayment(1);
+        Job first = restoreBackup("first", "output");
+        cutOver(first, null);
+        backup = first.exportState();
+        List.of("a", "b", "c", "d")
+                .forEach(merchant -> fixture.cluster.append(MigrationFixture.createPayment(
+                        new TopicPartition("input", 0), merchant, "later", 1, START_MS)));
+        assertThat(fixture.readResults("output", 5)).hasSize(5);
+
+        cutOver(restoreBackup("second", "output"), "first");
+        cutOver(restoreBackup("third", "output"), "first");
+        sendPayment("next", 1, START_MS);
+
+        assertThat(fixture.readResults("output", 6))
+                .hasSize(6)
+                .anyMatch(result -> result.contains("\"total_minor\":1101,"));
+    }
+
+    private void exportFirstPayment() {
+        old = fixture.new Job("old", "input", "output", 1, false);
+        exportAfterPayment(1);
+    }
+
+    private void exportAfterPayment(int resultCount) {
+        sendPayment("first", 100, START_MS);
+        assertThat(fixture.readResults("output", resultCount)).hasSize(resultCount);
+        backup = old.exportState();
+    }
+
+    private Job restoreBackup(String id, String output) {
+        Job job = fixture.new Job(id, "input", output, 1, true);
+        job.importBackup(backup);
+        return job;
+    }
+
+    private Job runFirstRestore() {
+        exportFirstPayment();
+        old.killWorker();
+        Job first = restoreBackup("first", "output");
+        cutOver(first, null);
+        return first;
+    }
+
+    private List<String> replayAfterImport(List<Path> ids, int resultCount) {
+        old.killWorker();
+        Job next = restoreBackup("new", "new-output");
+        next.importFiles(ids);
+        cutOver(next, null, Risk.PROVISIONAL_RESULTS);
+        return fixture.readResults("new-output", resultCount);
+    }
+
+    /** Lets the old application accept a payment, and then imports its ID into both applications. */
+    private List<Path> importAcceptedId(Job next) {
+        sendPayment("second", 10, START_MS);
+        assertThat(fixture.readResults("output", 2)).hasSize(2);
+        List<Path> ids = writeIds("m,second," + START_MS);
+        old.importFiles(ids);
+        old.killWorker();
+        next.importFiles(ids);
+        return ids;
+    }
+
+    private List<Path> writeIds(String... rows) {
+        return List.of(fixture.writeFile(fileCount++ + ".csv", "merchant_id,payment_id,timestamp_ms", Stream.of(rows)));
+    }
+
+    private void importTotal(Job job) {
+        job.importFiles(List.of(fixture.writeFile(
+                fileCount++ + ".csv", "merchant_id,currency,total_minor,payment_count", Stream.of("m,EUR,1000,1"))));
+    }
+
+    private void sendPayment(String id, long amount, long timestampMs) {
+        fixture.cluster.append(
+                MigrationFixture.createPayment(new TopicPartition("input", 0), "m", id, amount, timestampMs));
+    }
+
+    private void cutOver(Job job, @Nullable String groupId, Risk... waivedRisks) {
+        fixture.runCommand(MigrationFixture.createCutover(
+                new CutoverRequest(job.id, job.input, backup, null, true, false, Set.of(waivedRisks), Set.of()),
+                groupId));
+    }
+
+    private void deleteRecords(String topic) {
+        fixture.listPartitions(topic)
+                .forEach(partition ->
+                        partition.deleteBefore(partition.getOffsets().end()));
+    }
+
+    private void resetGroup(String groupId, long offset) {
+        fixture.cluster.getGroupOffsets(groupId).put(new TopicPartition("input", 0), new PublishedOffset(offset, ""));
+    }
+
+    /** The command line exits with 2. */
+    private static void assertRefusal(Runnable command, String... expectedPhrases) {
+        assertThatThrownBy(command::run)
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll(expectedPhrases);
+    }
+
+    /** The command line exits with 1. */
+    private static void assertFailure(Runnable command, String... expectedPhrases) {
+        assertThatThrownBy(command::run)
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContainingAll(expectedPhrases);
+    }
+}
