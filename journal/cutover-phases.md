@@ -42,7 +42,8 @@ The commands reach Kafka through `Log` and `Cluster`. The first plan read all re
 type, which the match of results and payments needs, so `Cluster` reads them with Kafka's consumer.
 
 A wrong guess was that typed losses would remove most of the code. They removed the repeated handling of five options, three
-readers of records and several loops over applications. The rest is evidence for cases that each have a test. The choice of offsets
+readers of records and several loops over applications. The rest is evidence for cases that each have a test, and with
+the interface and the new checks, the code grew from about 8,600 lines to 9,600. The choice of offsets
 is a pure function. The checks are not: which record to read depends on the previous answer, and a waived check must not read, because
 its evidence can be what is lost.
 
@@ -51,3 +52,4 @@ The five options stay beside `--accept`. A hash accepts one finding, but needs a
 `MigrationSimulationTest` kills export, import, cut-over and reset at random steps, crashes the workers, and compares every result
 with a sequential model. Its first failures were the simulation's own: the cluster attributed one application's producers to another,
 so a held task took the old results for lost commits.
+Twelve restore cases moved there too, and take 2 s together instead of about 40 s each.

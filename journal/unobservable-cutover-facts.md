@@ -8,6 +8,8 @@ The fence identified producers by name or by their writes. One that had only ini
 result afterwards. The wrong guess was that it leaves no trace: its coordinator lists it. An ID that has written no topic, is no
 attest session and is not named after another group now makes the fence incomplete, which needs `--old-system-stopped`. Fencing it
 instead could stop an unrelated system. The search describes the producers of each topic, and stops when no candidate is left.
+Its first version refused healthy takeovers, because attest itself has IDs that never write: the local cluster's, and with two
+workers their probes. On a shared cluster, any idle transactional ID still costs that confirmation.
 
 **Remainder.** In history A, the old system has ended. In history B, one of its processes is paused before its first request, or has an
 ID that the ACLs hide or whose only writes and name point to another system; it later commits without joining the group. Every

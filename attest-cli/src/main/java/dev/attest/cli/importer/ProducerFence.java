@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProducerFence {
     private static final String UUID_REGEX = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
-    private static final Pattern SESSION_ID = Pattern.compile("(.+)-(" + UUID_REGEX + ")(-clock-.*)?");
+    private static final Pattern SESSION_ID = Pattern.compile("(.+)-(" + UUID_REGEX + ")(-(?:clock|probe)-.*)?");
     private static final Pattern STREAMS_SUFFIX = Pattern.compile("-(\\d+_\\d+|" + UUID_REGEX + "-\\d+)");
     private static final String STATE_FLAG_SUFFIX = Topics.createInternal("").getStateFlagId();
     private static final String OFFSETS_TOPIC = "__consumer_offsets";

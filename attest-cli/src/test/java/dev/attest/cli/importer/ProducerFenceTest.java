@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,5 +32,11 @@ class ProducerFenceTest {
     })
     void recognizesSessionsOfAnyApplication(String id, boolean expected) {
         assertThat(ProducerFence.isSession(id, Set.of("old-new-import"))).isEqualTo(expected);
+    }
+
+    @Test
+    void probeOfAWorkerIsNoOldProducer() {
+        assertThat(ProducerFence.isSession("new-ac2ed7da-9ba7-0f53-1ee5-53b1a77e5730-probe-d7e2dd0bAPTUSJC", Set.of()))
+                .isTrue();
     }
 }
