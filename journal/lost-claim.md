@@ -37,10 +37,29 @@ elections, after 32 million states.
 | Append a barrier at each rotation | A later commit on the old ID hides it, and `TearCheck` takes a barrier as proof that earlier transactions were checked |
 | Check the gap of every commit | The owner's own markers leave one, so each commit would need a fetch |
 
-## Still open
+## A barrier that is lost and refilled
 
-An owner of 0.1.0 or 0.2.0 checks no gap, and its barrier names no session (`OLDER_RELEASE`, and a `@KnownBug` test). A
-successor could only fence every session of the application, at each election.
+If the changelog loses several records before the barrier too, the successor's commit can end at or below the barrier's offset. The
+gap was then empty, and both owners committed.
 
-If the changelog loses several records before the barrier too, the successor's commit can end exactly where that barrier did.
-The gap is then empty.
+**Fix:** the `GapCheck` starts at the owner's previous record, and compares it: a barrier by its nonce, a commit by its producer ID
+and epoch. A deleted offset is accepted, because a snapshot must still commit, and no owner truncates its last commit.
+
+**Tests:** Spin holds after 3.9 million states, and finds the fork with `NO_BARRIER_READ_BACK`. Without the comparison, 4 of the 8
+cases of `LostClaimTest.ownerWhoseLostBarrierIsRefilledCommitsNoFork` repeat a result.
+
+**Cost:** one fetch from the leader in each acquisition's first commit, for all its tasks in parallel. It waits for no
+replication. It was not timed.
+
+| Rejected | Why |
+| --- | --- |
+| Overlap the read with processing or with the append | The owner can pause after the read, and lose its barrier then |
+| Skip the read if the leader epoch is the barrier's | A successful produce response has no leader epoch, so a writer knows only a lower bound |
+
+**Wrong guess:** that only the start offset had to move. After a rotation, the check then took the owner's own commit for another
+session's.
+
+## Older releases
+
+An owner of 0.1.0 or 0.2.0 checks no gap, and its barrier names no session. [The upgrade](old-releases.md) therefore fences every
+session once.
