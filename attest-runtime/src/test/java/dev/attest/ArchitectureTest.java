@@ -86,7 +86,6 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(
-                        "..audit..",
                         "..changelog..",
                         "..commit..",
                         "..control..",

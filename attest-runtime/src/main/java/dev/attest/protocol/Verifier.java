@@ -1,10 +1,11 @@
 package dev.attest.protocol;
 
-import dev.attest.audit.Tear;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
-import dev.attest.control.HaltCause;
+import dev.attest.changelog.LostMarkerCheck;
+import dev.attest.changelog.Tear;
+import dev.attest.changelog.TearCheck;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.OffsetRange;
 import dev.attest.runtime.Request;
@@ -44,7 +45,8 @@ public final class Verifier {
     private UUID barrierNonce;
     private @Nullable PendingBarrier barrier;
     private @Nullable CommitPoint commitBeforeBarrier;
-    private boolean isCheckingMarker;
+    private @Nullable TearCheck tearCheck;
+    private @Nullable LostMarkerCheck markerCheck;
     private long lastMarkerCheckMs = Long.MIN_VALUE;
     private @Nullable CompletableFuture<?> repair;
     private long lastProgressMs;
@@ -212,11 +214,16 @@ public final class Verifier {
 
     /** Returns true once the task has no torn transaction that it may repair. A repair ends the attempt, so that the next one verifies it. */
     private boolean pollTearCheck(PassedBarrier passed) {
-        if (!evidence.pollTearCheck(passed)) {
-            waitFor(evidence.describeWait());
+        if (tearCheck == null) {
+            CommitPoint last = follower.getCopy().getLastCommit();
+            tearCheck = new TearCheck(changelog, last == null ? 0 : last.offset(), passed.getOffset());
+            tearCheck.includeUnindexed(evidence.classifyOutputs());
+        }
+        if (!tearCheck.poll()) {
+            waitFor(tearCheck.describeWait());
             return false;
         }
-        Tear tear = evidence.getTear();
+        Tear tear = tearCheck.getTear();
         if (tear != null) {
             if (repair == null) {
                 tear.requireExactRepair();
@@ -245,11 +252,13 @@ public final class Verifier {
 
     /** Checks again each time that the copy has waited a quarter of the timeout for its barrier. */
     private void pollLostMarkerCheck() {
-        isCheckingMarker = isCheckingMarker
-                || (hasAppendedBarrier()
-                        && scheduling.hasReached(Math.max(lastProgressMs, lastMarkerCheckMs) + timeoutMs / 4));
-        if (isCheckingMarker && evidence.pollChangelogMarker()) {
-            isCheckingMarker = false;
+        if (markerCheck == null
+                && hasAppendedBarrier()
+                && scheduling.hasReached(Math.max(lastProgressMs, lastMarkerCheckMs) + timeoutMs / 4)) {
+            markerCheck = new LostMarkerCheck(changelog);
+        }
+        if (markerCheck != null && markerCheck.poll()) {
+            markerCheck = null;
             lastMarkerCheckMs = scheduling.getNowMs();
         }
     }
@@ -296,7 +305,6 @@ public final class Verifier {
     private void checkDiskIsNotAhead(long barrierOffset) {
         if (commitBeforeBarrier != null && commitBeforeBarrier.offset() >= barrierOffset) {
             throw new LogDamageException(
-                    new HaltCause.LostCommits(),
                     "the disk is ahead of the log: it holds " + ChainCheck.describe(commitBeforeBarrier) + ", but "
                             + changelog.partition() + " ended at offset " + barrierOffset);
         }

@@ -1,7 +1,5 @@
 package dev.attest.task;
 
-import dev.attest.audit.HaltedTaskAudit;
-import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.commit.Session;
@@ -71,8 +69,6 @@ public final class Task {
     private final LateClaims lateClaims;
     private Phase phase;
     private @Nullable StoreException reportedFailure;
-    private final HaltedTaskAudit haltedAudit;
-    private @Nullable TaskAudit finalAudit;
     private boolean hasBatchReadFailed;
     private long nextClaimMs = Long.MIN_VALUE;
     private long claimedPlacementOffset = -1;
@@ -86,12 +82,6 @@ public final class Task {
         copy = new LocalCopy(partition, context);
         peerSource = new PeerCopySource(partition, copy, context);
         checkpointServer = new CheckpointServer(context.transfers(), changelogPartition, context.log());
-        haltedAudit = new HaltedTaskAudit(
-                context.log(),
-                changelogPartition,
-                context.partitionMonitor(),
-                context.settings().logCheckIntervalMs(),
-                context.clock().getMonotonicMs());
         lateClaims = new LateClaims(context.ownership());
         failures = new FailedRecords(partition, context);
         reporter = new TaskReporter(partition, copy, new Blockers(failures), context.listener(), onTransition);
@@ -127,7 +117,6 @@ public final class Task {
 
     /** Returns whether the task holds nothing of its host, and detaches it if so. */
     public boolean detachFromHost() {
-        finalAudit = null;
         cancelHostRequests();
         return phase instanceof Closed;
     }
@@ -164,7 +153,7 @@ public final class Task {
 
     /** Returns whether the task has released its claim and closed its files. */
     public boolean isClosed() {
-        return phase instanceof Closed && !copy.isOpen() && finalAudit == null;
+        return phase instanceof Closed && !copy.isOpen();
     }
 
     /** Closes the files at once. No further step follows. */
@@ -215,9 +204,6 @@ public final class Task {
         if (!(phase instanceof Running)) {
             reads.refuseAll(partition, phase.getName());
         }
-        if (finalAudit != null && finalAudit.pollFinalRound()) {
-            finalAudit = null;
-        }
         firstNeededOffset = findFirstNeededOffset();
         reporter.update(phase, host);
     }
@@ -255,9 +241,6 @@ public final class Task {
             lateClaims.removeAll(control, host);
         }
         if (phase instanceof Halted halted) {
-            if (control.isOwner(worker) && context.monitor().getFault() == null) {
-                haltedAudit.advanceRounds(context.monitor().getDescription(), host);
-            }
             return advanceHalted(halted, host, isLeaving);
         } else if (phase instanceof Suspended suspended) {
             return advanceSuspended(suspended, host);
@@ -331,12 +314,7 @@ public final class Task {
                                 following instanceof Standby ? previousAppliedCount : 0,
                                 context.monitor(),
                                 new EvidenceVerification(
-                                        follower,
-                                        context.program(),
-                                        context.monitor(),
-                                        context.ownership(),
-                                        context.partitionMonitor(),
-                                        TaskAudit.computeIntervalMs(context.settings())),
+                                        follower, context.program(), context.monitor(), context.ownership()),
                                 host.createId(),
                                 context.settings().progressTimeoutMs()),
                         new InputPrefetch(
@@ -433,28 +411,14 @@ public final class Task {
             copy.closeAfterError();
             return leavePhase(null, host);
         }
-        copy.truncateLog(task.getAudit().getFirstNeededOffset());
+        copy.truncateLog();
         return phase;
     }
 
     private Phase advanceSuspended(Suspended suspended, TaskHost host) {
-        Suspension suspension = suspended.suspension();
-        ActiveTask task = suspension.getTask();
-        boolean isReleased = suspension.poll();
-        Fault fault = suspension.getFault();
-        // No successor may follow soon.
-        if (task != null
-                && suspension.getTask() == null
-                && (fault == null ? host.isClosing() || !hasOwner() : fault.kind() == Fault.Kind.PROCESSOR)) {
-            finalAudit = task.getAudit();
-            finalAudit.startFinalRound();
-        }
-        return isReleased ? enterUnclaimed(fault, host) : phase;
-    }
-
-    private boolean hasOwner() {
-        var placement = context.ownership().control().getTask(partition).placement();
-        return placement != null && placement.value().owner() != null;
+        return suspended.suspension().poll()
+                ? enterUnclaimed(suspended.suspension().getFault(), host)
+                : phase;
     }
 
     private Phase advanceHalted(Halted halted, TaskHost host, boolean isLeaving) {

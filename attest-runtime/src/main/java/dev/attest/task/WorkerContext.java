@@ -1,7 +1,6 @@
 package dev.attest.task;
 
-import dev.attest.audit.PartitionMonitor;
-import dev.attest.audit.TruncationAudit;
+import dev.attest.changelog.TearScan;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
@@ -26,5 +25,4 @@ public record WorkerContext(
         PeerNetwork peers,
         TransferService transfers,
         SharedQueries queries,
-        PartitionMonitor partitionMonitor,
-        TruncationAudit truncationAudit) {}
+        TearScan tearScan) {}

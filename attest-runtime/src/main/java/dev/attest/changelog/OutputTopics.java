@@ -1,4 +1,4 @@
-package dev.attest.audit;
+package dev.attest.changelog;
 
 import java.util.List;
 
