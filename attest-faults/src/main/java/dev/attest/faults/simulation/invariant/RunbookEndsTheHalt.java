@@ -8,20 +8,18 @@ import java.util.regex.Pattern;
 
 /** After the runbook's steps, no copy finds damage again. */
 public final class RunbookEndsTheHalt implements Invariant {
-    /** The resume adds these notes to a halt before it clears it. */
-    private static final String NOTE_PATTERN = " \\[(input moved|state of commit \\d+, hash \\w+, changelog [\\w-]+)]";
-
-    private final Map<String, String> reasons = new HashMap<>();
+    private final Map<String, ControlRecord.Halt> halts = new HashMap<>();
     private boolean isRepaired;
 
     @Override
     public void check(Event event) {
         isRepaired |= event instanceof Event.LogRepaired;
         if (event instanceof Event.ControlAppended appended) {
-            String previous = reasons.remove(appended.key());
+            ControlRecord.Halt previous = halts.remove(appended.key());
             if (appended.record() instanceof ControlRecord.Halt halt) {
-                reasons.put(appended.key(), halt.reason());
-                boolean isNote = previous != null && halt.reason().matches(Pattern.quote(previous) + NOTE_PATTERN);
+                halts.put(appended.key(), halt);
+                // The resume updates the recovery state of a halt before it clears it.
+boolean isNote = previous != null && halt.reason().equals(previous.reason()) && halt.cause().equals(previous.cause()) && !halt.recovery().equals(previous.recovery()) && halt.recovery().notes().containsAll(previous.recovery().notes());
                 Invariant.require(!isRepaired || isNote, () -> "the operator has followed the runbook");
             }
         }
