@@ -324,7 +324,7 @@ public final class Reseed {
     static Function<String, @Nullable UUID> getIdsBeforeHalt(DamagedLog log, int partition) {
         return log.getRecovery(partition)
                 .formerTopicIds()
-                .<Function<String, @Nullable UUID>>map(ids -> ids::get)
+                .<Function<String, @Nullable UUID>>map(ids -> topic -> ids.get(topic))
                 .orElse(log::getTopicId);
     }
 

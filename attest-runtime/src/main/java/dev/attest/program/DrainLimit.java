@@ -21,7 +21,7 @@ public final class DrainLimit {
     private static final long ROUND_DELAY_MS = 1_000;
 
     /** Each distinct timestamp lag takes one round, so a delay in every round would exceed the drain's timeout. */
-    private static final int MAX_DELAYED_ROUNDS = 3;
+    private static final int MAX_DELAYED_ROUNDS = 2;
 
     private final Map<TopicPartition, Long> stopOffsets = new ConcurrentHashMap<>();
 

@@ -4,7 +4,6 @@ import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** After the runbook's steps, no copy finds damage again. */
 public final class RunbookEndsTheHalt implements Invariant {
@@ -19,7 +18,13 @@ public final class RunbookEndsTheHalt implements Invariant {
             if (appended.record() instanceof ControlRecord.Halt halt) {
                 halts.put(appended.key(), halt);
                 // The resume updates the recovery state of a halt before it clears it.
-boolean isNote = previous != null && halt.reason().equals(previous.reason()) && halt.cause().equals(previous.cause()) && !halt.recovery().equals(previous.recovery()) && halt.recovery().notes().containsAll(previous.recovery().notes());
+                boolean isNote = previous != null
+                        && halt.reason().equals(previous.reason())
+                        && halt.cause().equals(previous.cause())
+                        && !halt.recovery().equals(previous.recovery())
+                        && halt.recovery()
+                                .notes()
+                                .containsAll(previous.recovery().notes());
                 Invariant.require(!isRepaired || isNote, () -> "the operator has followed the runbook");
             }
         }
