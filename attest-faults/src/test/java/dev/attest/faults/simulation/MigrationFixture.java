@@ -158,7 +158,7 @@ final class MigrationFixture {
             timeSeconds += random.nextInt(10);
             String merchant = "m" + random.nextInt(8);
             String id = "p" + random.nextInt(8);
-            long amount = (long) 1 + random.nextInt(100);
+            long amount = 1L + random.nextInt(100);
             byte[] key = merchant.getBytes(UTF_8);
             var partition = new TopicPartition(
                     topic,
