@@ -92,6 +92,8 @@ public final class Cutover {
             takeOver(phases.listPendingTasks(), groupOffsets);
         }
         Replay.waitUntil(input.cluster(), this::areAllTasksLive, replay.stalledTask(), replay.output());
+        // The answer to this request publishes the offsets at the end of the replay.
+        tasks.getSession().requestLedgers();
         if (oldSystem == null) {
             new ResultCheck(replay, restore, observePredecessors()).compareNewOutput();
             review.requireEqualResults();
