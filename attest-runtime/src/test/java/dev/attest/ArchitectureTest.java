@@ -86,6 +86,7 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(
+                        "..audit..",
                         "..changelog..",
                         "..commit..",
                         "..control..",

@@ -2,8 +2,9 @@ package dev.attest.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.audit.PartitionMonitor;
+import dev.attest.audit.TruncationAudit;
 import dev.attest.changelog.CommitMemory;
-import dev.attest.changelog.TearScan;
 import dev.attest.commit.CommitCycle;
 import dev.attest.commit.Participant;
 import dev.attest.control.ControlReader;
@@ -98,6 +99,7 @@ abstract class LocalCopyTestBase {
                 StoreOptions.forTests(),
                 Runnable::run,
                 scheduler.getRandom());
+        PartitionMonitor partitionMonitor = new PartitionMonitor(log, () -> 0);
         return new WorkerContext(
                 settings,
                 program,
@@ -111,7 +113,8 @@ abstract class LocalCopyTestBase {
                 PeerNetwork.DISABLED,
                 new TransferService(PeerNetwork.DISABLED, TransferSettings.DEFAULT, scheduler),
                 new SharedQueries(log, program.getTopics(), monitor, scheduler),
-                new TearScan(log, program.getTopics().getChangelog(), settings.truncationDelayMs()));
+                partitionMonitor,
+                new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()));
     }
 
     /** The entry stays in its window, so a rebuild starts at the first commit. */

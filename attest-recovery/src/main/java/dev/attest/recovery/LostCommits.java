@@ -1,8 +1,11 @@
 package dev.attest.recovery;
 
+import dev.attest.audit.EvidenceReader;
+import dev.attest.audit.LostCommitCheck;
+import dev.attest.audit.TaskHistory;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.CommitReader;
-import dev.attest.changelog.LostCommitCheck;
+import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.OutputOffsets;
@@ -35,13 +38,15 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
         Log log = source.getLog();
         BlockingScheduling scheduling = source.getScheduling();
         CommitPoint last = source.findLastCommitPoint(partition, 0);
+        EvidenceReader reader = new EvidenceReader(log, scheduling);
+        TopicPartition changelog = source.openChangelog(partition).partition();
         LostCommitCheck check = new LostCommitCheck(
-                source.openChangelog(partition),
+                reader,
+                changelog,
                 last,
                 last == null ? OutputOffsets.EMPTY : readOutputOffsets(source, partition, last),
                 control.getBaseline(partition));
-        List<TopicPartition> candidates =
-                new ArrayList<>(List.of(source.openChangelog(partition).partition()));
+        List<TopicPartition> candidates = new ArrayList<>(List.of(changelog));
         UUID changelogId = source.getIdentity(partition).changelogTopicId();
 
         for (var topic : description.topics().entrySet()) {
@@ -51,23 +56,28 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
             if (check.getBaseline().outputs().findOffset(id) != null && !control.isOutputShared(id)) {
                 long endOffset = scheduling.waitForResult("the end of " + name, log.getHighWatermark(name));
                 check.startSearch(
+                        new TaskHistory(
+                                reader,
+                                changelog,
+                                changelogId,
+                                source.getOffsets(partition).end()),
                         new LostCommitCheck.OutputEnd(name.topic(), id, endOffset),
-                        source.getOffsets(partition).end(),
-                        control.getProducerIds(partition, changelogId));
+                        control.getProducerIds(partition, changelogId),
+                        isFenced);
             }
         }
-        while (!check.pollSearches(isFenced)) {
-            long progressCount = check.getProgressCount();
+        while (!check.pollSearches()) {
+            long progressMs = reader.getLastProgressMs();
             scheduling.waitUntil(
                     "the outputs of task " + partition,
-                    () -> check.pollSearches(isFenced) || check.getProgressCount() > progressCount);
+                    () -> check.pollSearches() || reader.getLastProgressMs() > progressMs);
         }
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
         scheduling.waitUntil(
                 "the write receipt of task " + partition, () -> check.pollReceipt(groupOffsets, changelogId));
-        LostCommits evidence =
-                new LostCommits(check.findOutputEvidence(), check.findGroupEvidence(groupOffsets, changelogId));
+        LostCommits evidence = new LostCommits(
+                getMessage(check.findOutputEvidence()), getMessage(check.findGroupEvidence(groupOffsets, changelogId)));
         // A running owner can have committed meanwhile.
         return evidence.describeLoss() == null
                         || Objects.equals(
@@ -91,7 +101,11 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 "the consumer group's offsets", source.getLog().fetchPublishedOffsets(List.of(changelog.partition())));
         UUID changelogId = source.getIdentity(partition).changelogTopicId();
         var check = new LostCommitCheck(
-                changelog, null, OutputOffsets.EMPTY, log.getControl().getBaseline(partition));
+                new EvidenceReader(source.getLog(), source.getScheduling()),
+                changelog.partition(),
+                null,
+                OutputOffsets.EMPTY,
+                log.getControl().getBaseline(partition));
         log.waitUntil("the write receipt of task " + partition, () -> check.pollReceipt(offsets, changelogId));
         return check.findGroupEvidence(offsets, changelogId) == null
                 ? check.createReceiptOrigin(changelogId, barrierOffset)
@@ -144,5 +158,9 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
             source.getScheduling().waitUntil(ChainCheck.describe(commit), () -> reader.poll() != null);
             return reader.getOutputOffsets();
         }
+    }
+
+    private static @Nullable String getMessage(@Nullable LogDamageException finding) {
+        return finding == null ? null : finding.getMessage();
     }
 }

@@ -1,10 +1,14 @@
 package dev.attest.recovery;
 
+import dev.attest.audit.AuditedEpochs;
+import dev.attest.audit.EvidenceReader;
+import dev.attest.audit.OutputTopics;
+import dev.attest.audit.TaskHistory;
+import dev.attest.audit.Tear;
+import dev.attest.audit.TearCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.RecentWriters;
-import dev.attest.changelog.Tear;
-import dev.attest.changelog.TearCheck;
 import dev.attest.commit.Participant;
 import dev.attest.commit.Session;
 import dev.attest.control.Agreement;
@@ -42,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a halted task by the workers' own protocol (claim, fence, barrier), so that the operator can commit for it. */
@@ -99,10 +104,18 @@ final class OperatorSession implements AutoCloseable {
         int partition = changelog.partition();
         CommittedRecord last = log.getSource()
                 .findLastCommit(partition, passed.getOffset() + 1, ChangelogSource.UnreadableRecords.SKIP);
-        TearCheck check = new TearCheck(
-                log.getSource().openChangelog(partition), last == null ? 0 : last.offset(), passed.getOffset());
-        log.waitUntil("the markers of the last transaction of task " + partition, check::poll);
-        Tear tear = check.getTear();
+        Tear tear = EvidenceReader.runCheck(
+                        log.getSource().getLog(),
+                        log.getSource().getScheduling(),
+                        reader -> TearCheck.findTear(
+                                new TaskHistory(
+                                        reader,
+                                        changelog,
+                                        log.getSource().getIdentity(partition).changelogTopicId(),
+                                        passed.getOffset()),
+                                last == null ? 0 : last.offset(),
+                                OutputTopics.UNKNOWN))
+                .orElse(null);
         if (tear == null) {
             return passed;
         }
@@ -255,6 +268,7 @@ final class OperatorSession implements AutoCloseable {
         }
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
+        Header auditHeader = AuditedEpochs.NONE.encodeHeader();
         List<ProducerRecord<byte[], byte[]>> unsentParts = new ArrayList<>();
         try {
             source.accept(record -> {
@@ -262,7 +276,11 @@ final class OperatorSession implements AutoCloseable {
                     var unused = waitForWriter(session.appendRecords(List.copyOf(unsentParts)));
                     unsentParts.clear();
                 }
-                unsentParts.addAll(Participant.encodeRecord(record, changelog, maxPartBytes));
+                unsentParts.addAll(Participant.encodeRecord(
+                        record, changelog, maxPartBytes - auditHeader.key().length() - auditHeader.value().length));
+                if (log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+                    unsentParts.get(unsentParts.size() - 1).headers().add(auditHeader);
+                }
             });
             long[] offsets = waitForWriter(session.commit(List.of(), unsentParts));
             // The next command must see it, although its marker follows the confirmation.

@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.control.HaltCause;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
@@ -26,8 +27,10 @@ public final class ChainCheck {
         if (last != null && !isAnchored) {
             if (point.offset() != last.offset()
                     || !header.hash().equals(last.header().hash())) {
-                throw new LogDamageException("the disk holds " + describe(last) + ", but " + partition + " has "
-                        + describe(point) + " instead");
+                throw new LogDamageException(
+                        new HaltCause.LostCommits(),
+                        "the disk holds " + describe(last) + ", but " + partition + " has " + describe(point)
+                                + " instead");
             }
             isAnchored = true;
             return false;
@@ -35,8 +38,10 @@ public final class ChainCheck {
         if (last != null
                 && (header.sequence() != last.header().sequence() + 1
                         || !header.parentHash().equals(last.header().hash()))) {
-            throw new LogDamageException(partition + " forks or has a gap: " + describe(point) + ", whose parent is "
-                    + header.parentHash() + ", follows " + describe(last));
+            throw new LogDamageException(
+                    new HaltCause.BrokenChain(),
+                    partition + " forks or has a gap: " + describe(point) + ", whose parent is " + header.parentHash()
+                            + ", follows " + describe(last));
         }
         last = point;
         return true;
@@ -51,6 +56,7 @@ public final class ChainCheck {
     public void checkAnchored() {
         if (last != null && !isAnchored) {
             throw new LogDamageException(
+                    new HaltCause.LostCommits(),
                     "the disk holds " + describe(last) + ", but " + partition + " has no commit there");
         }
     }

@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.control.HaltCause;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
@@ -30,12 +31,14 @@ public record Changelog(
     /** Checks that the log start has not passed the commits that rebuild the state at {@code lastCommit}. */
     public void checkLogStart(long logStart, @Nullable CommitHeader lastCommit) {
         if (logStart > (lastCommit == null ? 0 : lastCommit.rebuildStart().offset())) {
-            throw new LogDamageException(partition + " starts at offset " + logStart
-                    + (lastCommit == null
-                            ? " and has no commit"
-                            : ", but a rebuild needs it from offset "
-                                    + lastCommit.rebuildStart().offset())
-                    + ": records were deleted");
+            throw new LogDamageException(
+                    new HaltCause.BrokenChain(),
+                    partition + " starts at offset " + logStart
+                            + (lastCommit == null
+                                    ? " and has no commit"
+                                    : ", but a rebuild needs it from offset "
+                                            + lastCommit.rebuildStart().offset())
+                            + ": records were deleted");
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.changelog;
 
+import dev.attest.control.HaltCause;
 import dev.attest.control.OutputOffsets;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
@@ -153,7 +154,8 @@ public final class CommitReader implements AutoCloseable {
             moveCursor(position);
         } catch (MissingSchemaException e) {
             if (schemaSearch != SchemaSearch.NOT_STARTED) {
-                throw new LogDamageException(partition + " forks or has a gap: " + e.getMessage());
+                throw new LogDamageException(
+                        new HaltCause.BrokenChain(), partition + " forks or has a gap: " + e.getMessage());
             }
             schemaSearch = SchemaSearch.READING_BACK;
             position = e.getRecordOffset();
@@ -254,6 +256,7 @@ public final class CommitReader implements AutoCloseable {
                 return null;
             }
             throw new LogDamageException(
+                    new HaltCause.BrokenChain(),
                     partition + " has an unreadable record at offset " + offset + ": " + e.getMessage());
         }
     }

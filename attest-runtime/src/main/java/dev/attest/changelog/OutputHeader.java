@@ -21,7 +21,7 @@ public final class OutputHeader {
     }
 
     /** Returns no offsets if {@code headers} lack the header, or have it in a later format version. */
-    static OutputOffsets decodeHeader(Headers headers) {
+    public static OutputOffsets decodeHeader(Headers headers) {
         Header header = headers.lastHeader(KEY);
         try {
             return header == null || header.value() == null

@@ -27,12 +27,21 @@ public final class Truncator {
     private static final int SAMPLES_PER_DELAY = 4;
     private static final long MIN_SAMPLE_INTERVAL_MS = 100;
 
+    /** Decides when every task has finished with the records that a managed topic has now. Thread-safe. */
+    public interface Gate {
+        /** Returns the ticket of a scan that starts after this call. */
+        long requestScan();
+
+        boolean hasPassed(long ticket);
+    }
+
     private record Sample(long timeMs, long offset) {}
 
     private final TopicPartition partition;
     private final ToLongFunction<CommitHeader> firstNeededOffset;
     private final long delayMs;
     private final boolean isOutput;
+    private final boolean isChangelog;
     private final LongUnaryOperator limit;
     private final String attributeName;
     private final Deque<Sample> samples = new ArrayDeque<>();
@@ -53,9 +62,10 @@ public final class Truncator {
             ToLongFunction<CommitHeader> firstNeededOffset,
             long delayMs,
             LongUnaryOperator limit,
-            boolean isOutput) {
+            Topics topics) {
         this.limit = limit;
-        this.isOutput = isOutput;
+        isOutput = topics.outputs().contains(partition.topic());
+        isChangelog = topics.getChangelog().equals(partition.topic());
         this.partition = partition;
         this.firstNeededOffset = firstNeededOffset;
         this.delayMs = delayMs;
@@ -76,7 +86,7 @@ public final class Truncator {
                 header -> header.rebuildStart().offset(),
                 delayMs,
                 changelogLimit,
-                /* isOutput= */ false));
+                topics));
         // One record stays: brokers that crashed just after a partition was emptied have lost its later records.
         for (String topic : topics.managed()) {
             all.add(new Truncator(
@@ -84,7 +94,7 @@ public final class Truncator {
                     header -> StageOffsets.getProcessedOffset(header.progress(), topic, Integer.MAX_VALUE) - 1,
                     delayMs,
                     LongUnaryOperator.identity(),
-                    topics.outputs().contains(topic)));
+                    topics));
         }
         return all;
     }
@@ -133,8 +143,8 @@ public final class Truncator {
         }
     }
 
-    /** Deletes what is due, after a new comparison of the topic IDs and, in an output, a scan for tears. Only a running task calls it. */
-    public void truncate(CommitHeader lastCommit, Log log, LogMonitor monitor, TearScan tears) {
+    /** Deletes what is due, after a new comparison of the topic IDs and, in an output, a scan of all tasks. The changelog stays from {@code auditedOffset} on. Only a running task calls it. */
+    public void truncate(CommitHeader lastCommit, long auditedOffset, Log log, LogMonitor monitor, Gate gate) {
         if (dueOffset > 0 && Math.max(dueOffset, sampledOffset) > firstNeededOffset.applyAsLong(lastCommit)) {
             // An operator has moved the position back, so the samples can cover unread records.
             samples.clear();
@@ -143,18 +153,19 @@ public final class Truncator {
             scanTicket = -1;
             checkTicket = -1;
         }
-        if (dueOffset == 0) {
+        long maxOffset = isChangelog ? Math.min(dueOffset, auditedOffset) : dueOffset;
+        if (maxOffset == 0 || (maxOffset < dueOffset && maxOffset <= requestedOffset)) {
             return;
         }
         if (isOutput && scanTicket < 0) {
-            scanTicket = tears.requestScan();
+            scanTicket = gate.requestScan();
             scannedOffset = dueOffset;
         }
-        if (isOutput && !tears.hasPassed(scanTicket)) {
+        if (isOutput && !gate.hasPassed(scanTicket)) {
             return;
         }
         if (checkTicket < 0) {
-            permittedOffset = limit.applyAsLong(isOutput ? scannedOffset : dueOffset);
+            permittedOffset = limit.applyAsLong(isOutput ? scannedOffset : maxOffset);
             if (permittedOffset <= 0) {
                 return;
             }

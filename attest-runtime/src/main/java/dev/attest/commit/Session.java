@@ -1,6 +1,6 @@
 package dev.attest.commit;
 
-import dev.attest.changelog.Tear;
+import dev.attest.audit.Tear;
 import dev.attest.log.Log;
 import dev.attest.runtime.Scheduling;
 import java.util.ArrayDeque;

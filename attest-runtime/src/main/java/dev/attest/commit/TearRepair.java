@@ -1,6 +1,6 @@
 package dev.attest.commit;
 
-import dev.attest.changelog.Tear;
+import dev.attest.audit.Tear;
 import dev.attest.log.TransactionWriter;
 import dev.attest.store.CommittedRecord;
 import java.util.concurrent.CompletableFuture;

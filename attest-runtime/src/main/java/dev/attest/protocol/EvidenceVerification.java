@@ -1,9 +1,16 @@
 package dev.attest.protocol;
 
+import dev.attest.audit.EvidenceReader;
+import dev.attest.audit.HangingTransaction;
+import dev.attest.audit.LostCommitCheck;
+import dev.attest.audit.OutputTopics;
+import dev.attest.audit.PartitionMonitor;
+import dev.attest.audit.TaskAudit;
+import dev.attest.audit.TaskHistory;
+import dev.attest.audit.Tear;
+import dev.attest.audit.TearCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
-import dev.attest.changelog.LostCommitCheck;
-import dev.attest.changelog.OutputTopics;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.OutputOffsets;
@@ -17,13 +24,15 @@ import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** The step of an acquisition that runs the {@link LostCommitCheck}. */
+/** The step of an acquisition that audits the task: for a torn transaction, lost commits and lost results. */
 public final class EvidenceVerification {
     /** The results of {@link #poll}. */
     enum Status {
@@ -33,6 +42,13 @@ public final class EvidenceVerification {
         OBSOLETE
     }
 
+    /** The checks that start together at the barrier, and share their reads of the changelog. */
+    private record Checks(
+            TaskHistory history,
+            TaskAudit audit,
+            CompletableFuture<Optional<Tear>> tear,
+            CompletableFuture<Void> epochComparison) {}
+
     private static final long CONTROL_POLL_INTERVAL_MS = 20;
 
     private final Follower follower;
@@ -41,26 +57,42 @@ public final class EvidenceVerification {
     private final LogMonitor monitor;
     private final OwnershipContext ownership;
     private final UUID changelogId;
+    private final EvidenceReader reader;
+    private final PartitionMonitor partitionMonitor;
+    private final long auditIntervalMs;
+    private final long claimMs;
     private final Map<String, Request<Long>> outputEndRequests = new TreeMap<>();
     private @Nullable Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
     private List<LostCommitCheck.OutputEnd> outputEnds = List.of();
     private List<Request<Long>> sharedOutputAppends = List.of();
     private @Nullable Request<Long> controlEndAfterFinding;
     private @Nullable LostCommitCheck check;
-    private @Nullable String finding;
+    private @Nullable Checks checks;
+    private @Nullable CompletableFuture<Optional<HangingTransaction>> markerCheck;
+    private @Nullable LogDamageException finding;
     private @Nullable Request<Long> endAfterFinding;
     private long barrierOffset;
     private boolean hasEnded;
     private boolean hasSearchedOutputs;
     private String awaited = "";
 
-    public EvidenceVerification(Follower follower, Program program, LogMonitor monitor, OwnershipContext ownership) {
+    public EvidenceVerification(
+            Follower follower,
+            Program program,
+            LogMonitor monitor,
+            OwnershipContext ownership,
+            PartitionMonitor partitionMonitor,
+            long auditIntervalMs) {
+        this.partitionMonitor = partitionMonitor;
+        this.auditIntervalMs = auditIntervalMs;
         this.follower = follower;
         this.program = program;
         this.monitor = monitor;
         this.ownership = ownership;
         changelog = follower.getChangelog();
         changelogId = monitor.getChangelog().id();
+        reader = new EvidenceReader(changelog.log(), changelog.scheduling());
+        claimMs = changelog.scheduling().getNowMs();
     }
 
     /** Requires that all earlier claims are fenced, so that the receipt and the outputs' ends cover each of their results. */
@@ -97,9 +129,69 @@ public final class EvidenceVerification {
         return hasSearchedOutputs;
     }
 
-    /** Returns a number that grows while the outputs are read. */
+    /** Returns a number that grows while evidence is read. */
     long getProgressCount() {
-        return check == null ? 0 : check.getProgressCount();
+        return reader.getLastProgressMs() - claimMs;
+    }
+
+    /** Returns whether one search for a {@link HangingTransaction} before the barrier has ended. Throws if it finds one. */
+    boolean pollChangelogMarker() {
+        if (markerCheck == null) {
+            markerCheck = HangingTransaction.findAtStableOffset(reader, changelog.partition(), listProducerIds());
+        }
+        if (!reader.poll(markerCheck)) {
+            return false;
+        }
+        if (markerCheck.join().isPresent()) {
+            throw markerCheck.join().get().createException(changelog.partition());
+        }
+        markerCheck = null;
+        return true;
+    }
+
+    private List<Long> listProducerIds() {
+        return ownership.control().getProducerIds(changelog.partition().partition(), changelogId);
+    }
+
+    private Checks startChecks(PassedBarrier barrier) {
+        if (checks == null) {
+            CommitPoint last = follower.getCopy().getLastCommit();
+            TaskHistory history = new TaskHistory(reader, changelog.partition(), changelogId, barrier.getOffset());
+            OutputTopics outputs = classifyOutputs();
+            TaskAudit audit = new TaskAudit(
+                    changelog,
+                    history,
+                    outputs,
+                    new TaskAudit.Context(
+                            partitionMonitor,
+                            ownership.control(),
+                            monitor.getDescription(),
+                            program.getTopics().managed(),
+                            auditIntervalMs));
+            checks = new Checks(
+                    history,
+                    audit,
+                    TearCheck.findTear(history, last == null ? 0 : last.offset(), outputs),
+                    audit.startAcquisition(history, last, claimMs));
+        }
+        return checks;
+    }
+
+    boolean pollTearCheck(PassedBarrier barrier) {
+        boolean isDone = reader.poll(startChecks(barrier).tear());
+        awaited = reader.describeWait();
+        return isDone;
+    }
+
+    /** Requires that {@link #pollTearCheck} has returned true. */
+    @Nullable
+    Tear getTear() {
+        return Objects.requireNonNull(checks).tear().join().orElse(null);
+    }
+
+    /** Requires {@link Status#ENDED}. */
+    TaskAudit getAudit() {
+        return Objects.requireNonNull(checks).audit();
     }
 
     /** Advances the check of a copy that has passed {@code barrier}. */
@@ -110,7 +202,7 @@ public final class EvidenceVerification {
         if (endAfterFinding == null) {
             awaited = "the comparison with its outputs";
             pollOutputEnds(barrier);
-            if (check == null || !check.pollSearches(/* awaitsMarkers= */ true)) {
+            if (check == null || !check.pollSearches()) {
                 return Status.PENDING;
             }
             hasSearchedOutputs = true;
@@ -127,6 +219,10 @@ public final class EvidenceVerification {
             finding = check.findOutputEvidence();
             finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
             if (finding == null) {
+                awaited = "the audit of its results";
+                if (!getAudit().pollAcquisition()) {
+                    return Status.PENDING;
+                }
                 hasEnded = true;
                 updateBaseline(check.getBaseline(), barrier);
                 return Status.ENDED;
@@ -151,7 +247,9 @@ public final class EvidenceVerification {
     }
 
     private void pollOutputEnds(PassedBarrier barrier) {
-        if (check == null && outputEndRequests.values().stream().allMatch(Request::poll)) {
+        if (check == null
+                && reader.poll(startChecks(barrier).epochComparison())
+                && outputEndRequests.values().stream().allMatch(Request::poll)) {
             barrierOffset = barrier.getOffset();
             check = startCheck(barrier);
         }
@@ -193,7 +291,7 @@ public final class EvidenceVerification {
     /** Throws {@link LogDamageException} if the changelog has lost commits. Requires {@link Status#ENDED}. */
     void checkResult() {
         if (finding != null) {
-            throw new LogDamageException(finding);
+            throw finding;
         }
     }
 
@@ -245,16 +343,12 @@ public final class EvidenceVerification {
                         Objects.requireNonNull(outputEndRequests.get(topic)).getResult()))
                 .toList();
         LostCommitCheck started = new LostCommitCheck(
-                changelog,
+                reader,
+                changelog.partition(),
                 last,
                 follower.getOutputOffsets(),
                 ownership.control().getBaseline(changelog.partition().partition()));
-        for (LostCommitCheck.OutputEnd end : outputEnds) {
-            started.startSearch(
-                    end,
-                    barrier.getOffset(),
-                    ownership.control().getProducerIds(changelog.partition().partition(), changelogId));
-        }
+        getAudit().startSearches(started, startChecks(barrier).history(), outputEnds);
         return started;
     }
 

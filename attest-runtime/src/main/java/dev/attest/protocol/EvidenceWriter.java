@@ -1,6 +1,6 @@
 package dev.attest.protocol;
 
-import dev.attest.changelog.LostCommitCheck;
+import dev.attest.audit.LostCommitCheck;
 import dev.attest.changelog.OutputHeader;
 import dev.attest.changelog.RecentWriters;
 import dev.attest.commit.Participant;
@@ -26,7 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes what the {@link LostCommitCheck} of a later owner needs to know about a running task's commits. */
+/** Encodes what the {@link dev.attest.audit.LostCommitCheck} of a later owner needs to know about a running task's commits. */
 public final class EvidenceWriter {
     private final TopicPartition changelog;
     private final UUID changelogId;
@@ -65,13 +65,8 @@ public final class EvidenceWriter {
         return outputOffsets;
     }
 
-    /** Returns whether the task had an output partition to itself at its acquisition. */
-    public boolean hasExclusiveOutput() {
-        return !outputIds.isEmpty();
-    }
-
     /** Returns whether other tasks can write to {@code output}. */
-    public boolean isShared(TopicPartition output) {
+    private boolean isShared(TopicPartition output) {
         UUID topicId = outputIds.get(output);
         return topicId == null || control.isOutputShared(topicId);
     }
@@ -111,9 +106,13 @@ public final class EvidenceWriter {
         });
     }
 
-    /** Returns the changelog records that carry {@code record}, the last one with the {@link OutputHeader} and the control epoch. */
-    public List<ProducerRecord<byte[], byte[]>> encodeRecord(CommitRecord record, int maxRecordBytes) {
+    /** Returns the changelog records that carry {@code record}, the last one with the {@link OutputHeader}, the control epoch and {@code auditHeader}. */
+    public List<ProducerRecord<byte[], byte[]>> encodeRecord(
+            CommitRecord record, int maxRecordBytes, @Nullable Header auditHeader) {
         List<Header> headers = new ArrayList<>();
+        if (auditHeader != null) {
+            headers.add(auditHeader);
+        }
         if (!outputIds.isEmpty()) {
             headers.add(OutputHeader.encodeHeader(outputOffsets));
         }

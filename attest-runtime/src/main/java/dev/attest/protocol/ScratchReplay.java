@@ -2,6 +2,7 @@ package dev.attest.protocol;
 
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.HaltCause;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
@@ -47,8 +48,11 @@ public final class ScratchReplay {
         if (last == null
                 || !store.isComplete()
                 || !last.header().hash().equals(target.record().getHeader().hash())) {
-            throw new LogDamageException("the changelog cannot rebuild "
-                    + ChainCheck.describe(new CommitPoint(target.record().getHeader(), target.offset())));
+            throw new LogDamageException(
+                    new HaltCause.BrokenChain(),
+                    "the changelog cannot rebuild "
+                            + ChainCheck.describe(
+                                    new CommitPoint(target.record().getHeader(), target.offset())));
         }
         waitForStore("the verification of a rebuild", store::prepareWriteBuffer);
         var unused = store.openWriteBuffer(definitions);

@@ -1,6 +1,6 @@
 package dev.attest.protocol;
 
-import dev.attest.changelog.Tear;
+import dev.attest.audit.Tear;
 import dev.attest.commit.Session;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Claim;

@@ -1,7 +1,9 @@
 package dev.attest.protocol;
 
+import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.HaltCause;
 import dev.attest.execution.InputPhase;
 import dev.attest.log.LogDescription;
 import dev.attest.store.CommitPoint;
@@ -28,6 +30,7 @@ public final class VerifiedState {
     private final long logStart;
     private final LogDescription description;
     private final EvidenceWriter evidenceWriter;
+    private final TaskAudit audit;
     private final List<StoreDefinition> definitions;
     private final TaggedFields timelineFields;
     private @Nullable WriteBuffer buffer;
@@ -52,8 +55,10 @@ public final class VerifiedState {
             changelog.checkLogStart(logStart, last == null ? null : last.header());
         }
         if (last != null && !store.isComplete()) {
-            throw new LogDamageException(changelog.partition() + " lacks commit "
-                    + last.header().rebuildStart().sequence() + ", where a rebuild starts");
+            throw new LogDamageException(
+                    new HaltCause.BrokenChain(),
+                    changelog.partition() + " lacks commit "
+                            + last.header().rebuildStart().sequence() + ", where a rebuild starts");
         }
 
         this.definitions = last == null
@@ -63,6 +68,7 @@ public final class VerifiedState {
         this.description = description;
         evidence.checkResult();
         evidenceWriter = evidence.createWriter(barrier);
+        audit = evidence.getAudit();
         claim = barrier.getClaim();
         timelineFields = InputProgress.INITIAL
                 .withField(Timeline.FIELD, barrier.startTimeline(last == null ? null : last.header()))
@@ -83,6 +89,10 @@ public final class VerifiedState {
         return level.isAtLeast(FeatureLevel.LEVEL_4)
                 ? progress.withFields(progress.fields().withFields(timelineFields))
                 : progress;
+    }
+
+    public TaskAudit getAudit() {
+        return audit;
     }
 
     public TaskStore getStore() {

@@ -1,11 +1,10 @@
 package dev.attest.protocol;
 
+import dev.attest.audit.Tear;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
-import dev.attest.changelog.LostMarkerCheck;
-import dev.attest.changelog.Tear;
-import dev.attest.changelog.TearCheck;
+import dev.attest.control.HaltCause;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.OffsetRange;
 import dev.attest.runtime.Request;
@@ -45,8 +44,7 @@ public final class Verifier {
     private UUID barrierNonce;
     private @Nullable PendingBarrier barrier;
     private @Nullable CommitPoint commitBeforeBarrier;
-    private @Nullable TearCheck tearCheck;
-    private @Nullable LostMarkerCheck markerCheck;
+    private boolean isCheckingMarker;
     private long lastMarkerCheckMs = Long.MIN_VALUE;
     private @Nullable CompletableFuture<?> repair;
     private long lastProgressMs;
@@ -214,16 +212,11 @@ public final class Verifier {
 
     /** Returns true once the task has no torn transaction that it may repair. A repair ends the attempt, so that the next one verifies it. */
     private boolean pollTearCheck(PassedBarrier passed) {
-        if (tearCheck == null) {
-            CommitPoint last = follower.getCopy().getLastCommit();
-            tearCheck = new TearCheck(changelog, last == null ? 0 : last.offset(), passed.getOffset());
-            tearCheck.includeUnindexed(evidence.classifyOutputs());
-        }
-        if (!tearCheck.poll()) {
-            waitFor(tearCheck.describeWait());
+        if (!evidence.pollTearCheck(passed)) {
+            waitFor(evidence.describeWait());
             return false;
         }
-        Tear tear = tearCheck.getTear();
+        Tear tear = evidence.getTear();
         if (tear != null) {
             if (repair == null) {
                 tear.requireExactRepair();
@@ -252,13 +245,11 @@ public final class Verifier {
 
     /** Checks again each time that the copy has waited a quarter of the timeout for its barrier. */
     private void pollLostMarkerCheck() {
-        if (markerCheck == null
-                && hasAppendedBarrier()
-                && scheduling.hasReached(Math.max(lastProgressMs, lastMarkerCheckMs) + timeoutMs / 4)) {
-            markerCheck = new LostMarkerCheck(changelog);
-        }
-        if (markerCheck != null && markerCheck.poll()) {
-            markerCheck = null;
+        isCheckingMarker = isCheckingMarker
+                || (hasAppendedBarrier()
+                        && scheduling.hasReached(Math.max(lastProgressMs, lastMarkerCheckMs) + timeoutMs / 4));
+        if (isCheckingMarker && evidence.pollChangelogMarker()) {
+            isCheckingMarker = false;
             lastMarkerCheckMs = scheduling.getNowMs();
         }
     }
@@ -305,6 +296,7 @@ public final class Verifier {
     private void checkDiskIsNotAhead(long barrierOffset) {
         if (commitBeforeBarrier != null && commitBeforeBarrier.offset() >= barrierOffset) {
             throw new LogDamageException(
+                    new HaltCause.LostCommits(),
                     "the disk is ahead of the log: it holds " + ChainCheck.describe(commitBeforeBarrier) + ", but "
                             + changelog.partition() + " ended at offset " + barrierOffset);
         }

@@ -1,11 +1,13 @@
 package dev.attest.task;
 
+import dev.attest.audit.ChainMonitor;
+import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.ChainCheck;
-import dev.attest.changelog.ChainMonitor;
 import dev.attest.changelog.Changelog;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlAttributes;
+import dev.attest.control.HaltCause;
 import dev.attest.log.GapCheck;
 import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
@@ -34,6 +36,7 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -58,7 +61,7 @@ final class ActiveTask implements Participant {
     private final ChangelogGrowth growth;
     private final MigrationReader migration;
     private final ChainMonitor chainMonitor;
-    private final OutputMarkers outputMarkers;
+    private final TaskAudit audit;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
@@ -78,6 +81,8 @@ final class ActiveTask implements Participant {
 
     /** A snapshot repeats the last commit's positions under this claim, after which no owner would rewind a table. */
     private boolean hasUnsealedRewind;
+
+    private boolean hasSealedTimeline;
 
     private boolean isInFlight;
     private boolean hasCaughtUp;
@@ -130,7 +135,7 @@ final class ActiveTask implements Participant {
         growth = new ChangelogGrowth(changelog.partition(), store, context);
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());
-        outputMarkers = new OutputMarkers(source, state.getEvidenceWriter(), context);
+        audit = state.getAudit();
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         hasUnsealedRewind = last != null
                 && !progress.positions().equals(last.header().progress().positions());
@@ -171,6 +176,10 @@ final class ActiveTask implements Participant {
         return state.getEvidenceWriter();
     }
 
+    TaskAudit getAudit() {
+        return audit;
+    }
+
     Execution getExecution() {
         return execution;
     }
@@ -183,7 +192,7 @@ final class ActiveTask implements Participant {
     /** Processes a few slices of input, unless memory is short. Returns false if the store held it back. */
     boolean processInput() {
         checkStore();
-        outputMarkers.advanceRepairs();
+        audit.advanceRounds(store.getLastCommit(), chainMonitor.getCheckedEpoch());
         if (growth.isSnapshotDue()) {
             repair.requestSnapshot();
         }
@@ -364,30 +373,34 @@ final class ActiveTask implements Participant {
             return null;
         }
         try {
-            CommitRecord record = isForRepair && !hasUnsealedRewind && !execution.hasStagedProgress()
-                    ? repair.sealNextRecord()
-                    : null;
+            CommitRecord record =
+                    isForRepair && !hasUnsealedRewind && !lacksTimeline() && !execution.hasStagedProgress()
+                            ? repair.sealNextRecord()
+                            : null;
             Collection<ProducerRecord<byte[], byte[]>> outputs = List.of();
             if (record == null) {
                 store.setFeatureLevel(context.ownership().control().getFeatureLevel());
                 Execution.Staged staged = execution.drain();
                 hasUnsealedRewind = false;
+                FeatureLevel sealLevel = context.ownership().control().getFeatureLevel();
+                hasSealedTimeline = sealLevel.isAtLeast(FeatureLevel.LEVEL_4);
                 outputs = staged.outputs();
                 record = buffer.seal(
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
                         controlAttributes.saveAttributes(
-                                growth.saveAttributes(failures.saveSignatures(staged.progress()))
+                                growth.saveAttributes(failures.saveSignatures(
+                                                state.addTimeline(staged.progress(), sealLevel)))
                                         .withTopicIds(inputIds),
-                                context.ownership().control().getFeatureLevel(),
+                                sealLevel,
                                 claim.getClaimOffset()));
             }
             List<ProducerRecord<byte[], byte[]>> parts =
-                    state.getEvidenceWriter().encodeRecord(record, maxPartBytes);
+                    state.getEvidenceWriter().encodeRecord(record, maxPartBytes, audit.getCommitHeader());
             isInFlight = true;
             sealedBytes = parts.stream().mapToLong(part -> part.value().length).sum();
             claim.getTrace().recordStep(AcquisitionTrace.Step.COMMIT_STARTED);
-            if (!outputs.isEmpty() && state.getEvidenceWriter().hasExclusiveOutput()) {
+            if (!outputs.isEmpty()) {
                 producerIds.publishIds(claim.getSession());
             }
             return new Share(outputs, record, parts);
@@ -395,6 +408,11 @@ final class ActiveTask implements Participant {
             failStore(e);
             return null;
         }
+    }
+
+    /** A snapshot repeats the last commit's timeline, which must be this claim's. */
+    private boolean lacksTimeline() {
+        return !hasSealedTimeline && level.isAtLeast(FeatureLevel.LEVEL_4);
     }
 
     @Override
@@ -408,8 +426,14 @@ final class ActiveTask implements Participant {
     }
 
     @Override
+    public Map<TopicPartition, Long> beginWrites(Set<TopicPartition> outputs) {
+        return audit.beginWrites(outputs);
+    }
+
+    @Override
     public void onOutputsCommitted(TransactionWriter writer) {
         state.getEvidenceWriter().updateOutputOffsets(writer);
+        audit.recordCommit(writer);
     }
 
     @Override
@@ -423,8 +447,10 @@ final class ActiveTask implements Participant {
         }
         // The record waits for the publication: a checkpoint of it would hide the gap from the next verification.
         isAbandoned = true;
-        Fault fault = Fault.createLogDamage(changelog + " has lost " + ChainCheck.describe(parent)
-                + ": its child was written at offset " + record.offset());
+        Fault fault = Fault.createLogDamage(
+                new HaltCause.LostCommits(),
+                changelog + " has lost " + ChainCheck.describe(parent) + ": its child was written at offset "
+                        + record.offset());
         lostTail = new LostTail(record, Halt.publish(changelog.partition(), fault, context, host));
         host.scheduleStep(0);
     }

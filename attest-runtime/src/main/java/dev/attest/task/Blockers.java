@@ -46,6 +46,14 @@ final class Blockers {
         }
         if (phase instanceof Phase.Running running) {
             Stall blocker = running.task().findBlocker();
+            // A busy task nearly always waits for a commit, which would hide the stall of its readers.
+            Stall blockedOutput = running.task().getAudit().getBlockedOutput();
+            if (blockedOutput != null
+                    && (blocker == null
+                            || (COMMIT.equals(blocker)
+                                    && host.getCommitCycle().getStalledSinceMs() > host.getNowMs() - RECENT_MS))) {
+                return blockedOutput;
+            }
             return COMMIT.equals(blocker) ? describeCommit(host) : blocker;
         }
         Stall blocker = findOwnershipBlocker(phase, host);

@@ -20,10 +20,6 @@ record Fault(Kind kind, String reason, HaltCause cause) {
         this(kind, reason, new HaltCause.Unspecified());
     }
 
-    static Fault createLogDamage(String finding) {
-        return createLogDamage(new HaltCause.LostCommits(), finding);
-    }
-
     static Fault createLogDamage(HaltCause cause, @Nullable String finding) {
         return new Fault(
                 Kind.LOG_DAMAGE, finding + ". The local files are kept; run 'attest recover' for the options", cause);

@@ -200,14 +200,15 @@ final class LocalCopy implements Replica {
     }
 
     /** Deletes the log records that are due. Only a running task calls it. */
-    void truncateLog() {
+    void truncateLog(long auditedOffset) {
         hasRun = true;
         CommitPoint last = getLastCommit();
         if (last == null) {
             return;
         }
         for (Truncator truncator : truncators) {
-            truncator.truncate(last.header(), context.log(), context.monitor(), context.tearScan());
+            truncator.truncate(
+                    last.header(), auditedOffset, context.log(), context.monitor(), context.truncationAudit());
         }
     }
 

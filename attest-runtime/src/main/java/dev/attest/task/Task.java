@@ -1,5 +1,7 @@
 package dev.attest.task;
 
+import dev.attest.audit.HaltedTaskAudit;
+import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.commit.Session;
@@ -69,6 +71,8 @@ public final class Task {
     private final LateClaims lateClaims;
     private Phase phase;
     private @Nullable StoreException reportedFailure;
+    private final HaltedTaskAudit haltedAudit;
+    private @Nullable TaskAudit finalAudit;
     private boolean hasBatchReadFailed;
     private long nextClaimMs = Long.MIN_VALUE;
     private long claimedPlacementOffset = -1;
@@ -82,6 +86,12 @@ public final class Task {
         copy = new LocalCopy(partition, context);
         peerSource = new PeerCopySource(partition, copy, context);
         checkpointServer = new CheckpointServer(context.transfers(), changelogPartition, context.log());
+        haltedAudit = new HaltedTaskAudit(
+                context.log(),
+                changelogPartition,
+                context.partitionMonitor(),
+                context.settings().logCheckIntervalMs(),
+                context.clock().getMonotonicMs());
         lateClaims = new LateClaims(context.ownership());
         failures = new FailedRecords(partition, context);
         reporter = new TaskReporter(partition, copy, new Blockers(failures), context.listener(), onTransition);
@@ -117,6 +127,7 @@ public final class Task {
 
     /** Returns whether the task holds nothing of its host, and detaches it if so. */
     public boolean detachFromHost() {
+        finalAudit = null;
         cancelHostRequests();
         return phase instanceof Closed;
     }
@@ -153,7 +164,7 @@ public final class Task {
 
     /** Returns whether the task has released its claim and closed its files. */
     public boolean isClosed() {
-        return phase instanceof Closed && !copy.isOpen();
+        return phase instanceof Closed && !copy.isOpen() && finalAudit == null;
     }
 
     /** Closes the files at once. No further step follows. */
@@ -204,6 +215,9 @@ public final class Task {
         if (!(phase instanceof Running)) {
             reads.refuseAll(partition, phase.getName());
         }
+        if (finalAudit != null && finalAudit.pollFinalRound()) {
+            finalAudit = null;
+        }
         firstNeededOffset = findFirstNeededOffset();
         reporter.update(phase, host);
     }
@@ -241,6 +255,9 @@ public final class Task {
             lateClaims.removeAll(control, host);
         }
         if (phase instanceof Halted halted) {
+            if (control.isOwner(worker) && context.monitor().getFault() == null) {
+                haltedAudit.advanceRounds(context.monitor().getDescription(), host);
+            }
             return advanceHalted(halted, host, isLeaving);
         } else if (phase instanceof Suspended suspended) {
             return advanceSuspended(suspended, host);
@@ -314,7 +331,12 @@ public final class Task {
                                 following instanceof Standby ? previousAppliedCount : 0,
                                 context.monitor(),
                                 new EvidenceVerification(
-                                        follower, context.program(), context.monitor(), context.ownership()),
+                                        follower,
+                                        context.program(),
+                                        context.monitor(),
+                                        context.ownership(),
+                                        context.partitionMonitor(),
+                                        TaskAudit.computeIntervalMs(context.settings())),
                                 host.createId(),
                                 context.settings().progressTimeoutMs()),
                         new InputPrefetch(
@@ -411,14 +433,28 @@ public final class Task {
             copy.closeAfterError();
             return leavePhase(null, host);
         }
-        copy.truncateLog();
+        copy.truncateLog(task.getAudit().getFirstNeededOffset());
         return phase;
     }
 
     private Phase advanceSuspended(Suspended suspended, TaskHost host) {
-        return suspended.suspension().poll()
-                ? enterUnclaimed(suspended.suspension().getFault(), host)
-                : phase;
+        Suspension suspension = suspended.suspension();
+        ActiveTask task = suspension.getTask();
+        boolean isReleased = suspension.poll();
+        Fault fault = suspension.getFault();
+        // No successor may follow soon.
+        if (task != null
+                && suspension.getTask() == null
+                && (fault == null ? host.isClosing() || !hasOwner() : fault.kind() == Fault.Kind.PROCESSOR)) {
+            finalAudit = task.getAudit();
+            finalAudit.startFinalRound();
+        }
+        return isReleased ? enterUnclaimed(fault, host) : phase;
+    }
+
+    private boolean hasOwner() {
+        var placement = context.ownership().control().getTask(partition).placement();
+        return placement != null && placement.value().owner() != null;
     }
 
     private Phase advanceHalted(Halted halted, TaskHost host, boolean isLeaving) {

@@ -1,6 +1,7 @@
 package dev.attest.task;
 
-import dev.attest.changelog.TearScan;
+import dev.attest.audit.PartitionMonitor;
+import dev.attest.audit.TruncationAudit;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
@@ -25,4 +26,5 @@ public record WorkerContext(
         PeerNetwork peers,
         TransferService transfers,
         SharedQueries queries,
-        TearScan tearScan) {}
+        PartitionMonitor partitionMonitor,
+        TruncationAudit truncationAudit) {}

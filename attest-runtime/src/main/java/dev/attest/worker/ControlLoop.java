@@ -1,7 +1,8 @@
 package dev.attest.worker;
 
+import dev.attest.audit.PartitionMonitor;
+import dev.attest.audit.TruncationAudit;
 import dev.attest.changelog.CommittedInputSearch;
-import dev.attest.changelog.TearScan;
 import dev.attest.changelog.UnreadInputSearch;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlNotifier;
@@ -122,6 +123,7 @@ final class ControlLoop extends Loop {
                 claim -> ClaimRemoval.startWithFence(claim, ownership, this)::pollTombstone,
                 this);
         upgrades = new UpgradeCoordinator(definition, ownership.writer(), control, this, nonces, stageRemoval);
+        PartitionMonitor partitionMonitor = new PartitionMonitor(log, environment.clock()::getMonotonicMs);
         context = new WorkerContext(
                 settings,
                 program,
@@ -135,7 +137,8 @@ final class ControlLoop extends Loop {
                 environment.peers(),
                 new TransferService(environment.peers(), environment.transferSettings(), environment.clock()),
                 new SharedQueries(log, program.getTopics(), monitor, environment.clock()),
-                new TearScan(log, program.getTopics().getChangelog(), settings.truncationDelayMs()));
+                partitionMonitor,
+                new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()));
         taskLoops = Stream.generate(
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())
@@ -251,7 +254,7 @@ final class ControlLoop extends Loop {
         }
         if (placement != null && exitAnnouncement == null) {
             lostTail.poll(this);
-            context.tearScan().poll(context.monitor().getChangelog().getPartitionCount(), this);
+            context.truncationAudit().poll(context.monitor().getChangelog(), this);
             if (peerAgent != null && context.monitor().getFault() == null) {
                 peerAgent.poll(placement::listLiveWorkers);
             }

@@ -6,15 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.attest.changelog.Changelog;
-import dev.attest.changelog.Tear;
-import dev.attest.changelog.TearCheck;
+import dev.attest.audit.EvidenceReader;
+import dev.attest.audit.OutputTopics;
+import dev.attest.audit.TaskHistory;
+import dev.attest.audit.Tear;
+import dev.attest.audit.TearCheck;
 import dev.attest.faults.chaos.ProxiedCluster;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.proxy.ProxyRule;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
-import dev.attest.log.LogReader;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.BlockingScheduling;
@@ -323,13 +324,15 @@ class UnreplicatedCoordinatorIT {
 
     private Tear findTear() {
         TopicPartition changelog = fixture.getChangelog(0);
-        BlockingScheduling scheduling = new BlockingScheduling();
-        TearCheck check = new TearCheck(
-                new Changelog(changelog, log, log.openReader(LogReader.Purpose.CHANGELOG), scheduling),
-                0,
-                fixture.append(log, changelog, "barrier"));
-        scheduling.waitUntil("the check", check::poll);
-        return check.getTear();
+        long barrierOffset = fixture.append(log, changelog, "barrier");
+        return EvidenceReader.runCheck(
+                        log,
+                        new BlockingScheduling(),
+                        reader -> TearCheck.findTear(
+                                new TaskHistory(reader, changelog, new UUID(0, 0), barrierOffset),
+                                0,
+                                OutputTopics.UNKNOWN))
+                .orElse(null);
     }
 
     /** Returns once the commit request is held. Broker 0 leads the changelog, and broker 1 the output. */

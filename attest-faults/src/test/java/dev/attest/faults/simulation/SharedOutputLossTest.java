@@ -3,7 +3,6 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
@@ -203,14 +202,12 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("repeated results")
     void noResultRepeatsAfterTheGroupLosesItsReceiptToo() {
         assertThat(countRepeatedResults(topic -> true)).as("repeated results").isZero();
     }
 
     /** Kafka checks no epoch in an {@code OffsetCommit} request from outside the group, so the last one to arrive counts. */
     @Test
-    @KnownBug("results after the delayed receipt")
     void noResultRepeatsAfterADelayedRequestRestoresAnOlderReceipt() {
         assertNoResultRepeatsAfterAFailover(/* isRequestDelayed= */ true);
     }

@@ -194,26 +194,27 @@ class TornTransactionTest extends LoadedFleetTestBase {
 
     /** The abort marker stands for an operator's, and for that of the producer's next transaction. */
     @Test
-    @KnownBug("input offsets of the results of task")
-    void abortMarkerAfterALostOutputMarkerLosesNoResult() {
+    void abortMarkerAfterALostOutputMarkerHaltsTheTask() {
         stopWorkerAfterCommit();
-        getOutput().replaceLastMarkerWithAbort();
-
+        long lastInput = listInputs(0).get(listInputs(0).size() - 1);
+        getOutput().loseLastMarker().run();
         restartWorker();
-        runFor(MARKER_REPAIR_DURATION_MS);
 
-        assertOneResultPerInput();
+        assertThat(readLastHaltReason())
+                .contains("has lost committed results", "offsets " + lastInput + " to " + lastInput);
+        assertThat(listResults(0)).last().matches(offset -> offset < lastInput);
     }
 
     @Test
-    void deletedMarkerHaltsNothing() {
+    void deletedMarkerOfAnUnauditedTransactionHaltsTheTask() {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(true, partition -> false);
         getOutput().deleteBefore(getOutput().getOffsets().end());
 
         restartWorker();
 
-        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+        assertThat(readLastHaltReason())
+                .contains("can be torn", getOutput().getName().toString());
     }
 
     @ParameterizedTest
@@ -376,7 +377,6 @@ class TornTransactionTest extends LoadedFleetTestBase {
 
     /** The changelog has only the durable decision, as for a transaction that has aborted everywhere. */
     @Test
-    @KnownBug("results before and after the deletion")
     void tearWhoseMarkerIsDeletedBeforeTheNextAcquisitionRepeatsNoResult() {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(false, this::isChangelog);

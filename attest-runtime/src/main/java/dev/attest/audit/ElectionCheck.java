@@ -1,5 +1,10 @@
-package dev.attest.changelog;
+package dev.attest.audit;
 
+import dev.attest.changelog.ChainCheck;
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.CommitReader;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.control.HaltCause;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
@@ -64,7 +69,9 @@ final class ElectionCheck implements AutoCloseable {
     }
 
     private LogDamageException createLoss(String commit) {
-        return new LogDamageException(changelog.partition() + " has lost " + commit + " in a change of its leader");
+        return new LogDamageException(
+                new HaltCause.BrokenChain(),
+                changelog.partition() + " has lost " + commit + " in a change of its leader");
     }
 
     @Override

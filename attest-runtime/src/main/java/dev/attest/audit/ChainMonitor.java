@@ -1,5 +1,7 @@
-package dev.attest.changelog;
+package dev.attest.audit;
 
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LogDamageException;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.LogException;
 import dev.attest.log.OffsetRange;
@@ -40,6 +42,11 @@ public final class ChainMonitor implements AutoCloseable {
     /** All tasks of a worker start their rounds at the same time, so that they share the requests. */
     private void scheduleRound() {
         nextRoundMs = Clock.computeNextTickMs(changelog.scheduling().getNowMs(), intervalMs);
+    }
+
+    /** Returns the leader epoch up to which the chain is proved. */
+    public int getCheckedEpoch() {
+        return checkedEpoch;
     }
 
     /** Returns whether the monitor uses the reader's only cursor on the partition. */

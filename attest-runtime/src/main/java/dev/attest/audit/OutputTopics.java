@@ -1,4 +1,4 @@
-package dev.attest.changelog;
+package dev.attest.audit;
 
 import java.util.List;
 

@@ -1,5 +1,7 @@
-package dev.attest.changelog;
+package dev.attest.audit;
 
+import dev.attest.changelog.LogDamageException;
+import dev.attest.control.HaltCause;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
@@ -52,8 +54,10 @@ public record Tear(
     /** Throws a {@link LogDamageException} unless a repair gives every result exactly once. */
     public void requireExactRepair() {
         if (!losses.isEmpty()) {
-            throw new LogDamageException(description + ". It cannot be repaired, because Kafka has deleted "
-                    + String.join(", and ", losses) + ". 'attest recover complete-transaction' commits the rest");
+            throw new LogDamageException(
+                    new HaltCause.TornTransaction(),
+                    description + ". It cannot be repaired, because Kafka has deleted " + String.join(", and ", losses)
+                            + ". 'attest recover complete-transaction' commits the rest");
         }
     }
 

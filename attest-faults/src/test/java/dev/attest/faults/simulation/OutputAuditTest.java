@@ -1,0 +1,447 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.audit.EvidenceReader;
+import dev.attest.audit.OutputAudit;
+import dev.attest.audit.TaskHistory;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.OffsetRange;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.Stall;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only an output loses records, or has an election without a loss. */
+class OutputAuditTest extends LoadedFleetTestBase {
+    private static final int AUDITED_TASK_COUNT = 2;
+    private static final long ROUND_DURATION_MS = 35_000;
+    private static final Pattern SOURCE = Pattern.compile("\"partition\":(\\d+),\"offset\":(\\d+)");
+
+    /** With one partition for each task they are exclusive; any other count partitions by key hash. */
+    private int outputPartitionCount = AUDITED_TASK_COUNT;
+
+    @Override
+    void prepareEnvironment() {
+        environment.cluster().createTopic(getOutputTopic(), outputPartitionCount, 1 << 20);
+    }
+
+    static Stream<Arguments> listLossCases() {
+        return IntStream.range(0, 24)
+                .mapToObj(bits -> Arguments.of(1 + bits / 8, (bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLossCases")
+    void lostTailHaltsEachWriterWithItsInputRange(
+            int partitionCount, boolean isOwnerDown, boolean isAudited, boolean isRefilled) {
+        outputPartitionCount = partitionCount;
+        startIdleWorker();
+        long lossOffset = getOutput().getOffsets().end();
+        produceFor(10_000);
+        runFor(isAudited ? ROUND_DURATION_MS : 0);
+        Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
+        setWorkerEnabled(!isOwnerDown);
+
+        truncateOutput(lossOffset, isRefilled);
+        setWorkerEnabled(true);
+        runFor(ROUND_DURATION_MS);
+
+        assertHaltsName(lostInputs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noLaterResultCommitsAfterALostTail(boolean isOwnerDown) {
+        startIdleWorker();
+        long lossOffset = getOutput().getOffsets().end();
+        produceFor(5_000);
+        Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
+        setWorkerEnabled(!isOwnerDown);
+
+        getOutput().truncateTo(lossOffset);
+        setWorkerEnabled(true);
+        produceFor(8_000);
+
+        assertThat(getOutput().readCommitted(lossOffset)).as("later results").isEmpty();
+        assertHaltsName(lostInputs);
+    }
+
+    @Test
+    void writeAfterARefilledTailStartsTheAuditAtOnce() {
+        startIdleWorker();
+        long lossOffset = getOutput().getOffsets().end();
+        produceFor(5_000);
+        Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
+
+        truncateOutput(lossOffset, /* isRefilled= */ true);
+        produceFor(3_000);
+
+        assertHaltsName(lostInputs);
+    }
+
+    @Test
+    void resultsOfEarlierOwnersAndEpochsAreStillAudited() {
+        startIdleWorker();
+        long lossOffset = getOutput().getOffsets().end();
+        for (int index = 0; index < 3; index++) {
+            produceFor(5_000);
+            getOutput().electLeader();
+            fleet.crashAll(false);
+            runFor(ROUND_DURATION_MS);
+        }
+        Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
+
+        truncateOutput(lossOffset, /* isRefilled= */ true);
+        runFor(ROUND_DURATION_MS);
+
+        assertHaltsName(lostInputs);
+    }
+
+    /** The marker stands for that of the producer's next transaction, and for the repair of a skipped marker. */
+    @Test
+    void committedPartOfATransactionHaltsTheTask() {
+        startIdleWorker();
+        for (int index = 0; index < 20; index++) {
+            producer.appendTo(0);
+        }
+        runFor(2_000);
+        long lossOffset = getOutput().getOffsets().end() - 2;
+        Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
+
+        getOutput().truncateTo(lossOffset);
+        var unused = environment
+                .cluster()
+                .connect()
+                .writeCommitMarker(
+                        getOutput().getName(),
+                        getOutput().listOpenTransactions().get(0));
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(getOutput().listOpenTransactions()).isEmpty();
+        assertThat(readHaltRange(0).end()).isGreaterThan(lostInputs.get(0).getMax());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void electionsWithCompactionRetentionAndCrashesHaltNothing(int partitionCount) {
+        outputPartitionCount = partitionCount;
+        startWorkers(2, 1, AUDITED_TASK_COUNT, 5_000);
+        for (int step = 0; step < 40; step++) {
+            long expiredOffset = getOutput().getLastStableOffset();
+            runFor(step % 10 == 0 ? 2 * ROUND_DURATION_MS : 0);
+            getOutput().deleteBefore(step % 10 == 0 ? expiredOffset : 0);
+            getOutput().electLeader();
+            if (step % 7 == 0) {
+                fleet.crashAll(false);
+            }
+            runFor(3_000);
+            getOutput().compact(getOutput().getOffsets().end(), 86_400_000);
+        }
+
+        assertAllTasksRun();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfAnotherProducersRecordsHaltsNothing(boolean isOwnerDown) {
+        startIdleWorker();
+        long lossOffset = getOutput().getOffsets().end();
+        appendForeignRecords(lossOffset + 50);
+        runFor(ROUND_DURATION_MS);
+        setWorkerEnabled(!isOwnerDown);
+
+        getOutput().truncateTo(lossOffset);
+        setWorkerEnabled(true);
+        produceFor(5_000);
+
+        assertAllTasksRun();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, false", "false, false, false", "false, true, true"})
+    void expiredResultsHaltOnlyIfAnElectionPrecededTheirAudit(boolean isAudited, boolean hasElection, boolean halts) {
+        startIdleWorker();
+        runFor(isAudited ? ROUND_DURATION_MS : 0);
+        setWorkerEnabled(false);
+
+        if (hasElection) {
+            getOutput().electLeader();
+        }
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+        setWorkerEnabled(true);
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(fleet.countCopies(0, halts ? PhaseName.HALTED : PhaseName.RUNNING))
+                .isOne();
+    }
+
+    @Test
+    void stoppingWorkerAuditsItsResultsSoThatTheyCanExpire() {
+        startWorkers(1, 0, AUDITED_TASK_COUNT, 10_000);
+        fleet.machines().get(0).setEnabled(false);
+        fleet.machines().get(0).getProcess().requestStop();
+        runFor(10_000);
+
+        getOutput().electLeader();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+        setWorkerEnabled(true);
+
+        assertAllTasksRun();
+    }
+
+    @Test
+    void acceptedLossHaltsNoMoreAndALaterOneDoes() {
+        startIdleWorker();
+        getOutput().truncateTo(0);
+        runFor(ROUND_DURATION_MS);
+        clearHalt();
+        assertThat(fleet.countCopies(0, PhaseName.HALTED))
+                .as("halted copies before the acceptance")
+                .isOne();
+
+        Log log = environment.cluster().connect();
+        LogDescription description =
+                environment.cluster().describeTopics(environment.getTopics().listAll());
+        SimulatedPartition changelog = getChangelog();
+        var unused = EvidenceReader.runCheck(
+                log,
+                new BlockingScheduling(scheduler, () -> runFor(10)),
+                reader -> OutputAudit.acceptLosses(
+                        log,
+                        new TaskHistory(
+                                reader,
+                                changelog.getName(),
+                                description
+                                        .topics()
+                                        .get(changelog.getName().topic())
+                                        .id(),
+                                changelog.getOffsets().end()),
+                        description));
+        clearHalt();
+        getOutput().electLeader();
+        produceFor(5_000);
+        assertAllTasksRun();
+        getOutput().truncateTo(0);
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
+    }
+
+    @Test
+    void unavailableOutputDefersTheCheckpointButNotTheAcquisition() {
+        outputPartitionCount = 1;
+        startIdleWorker();
+
+        getOutput().beginOutage();
+        fleet.crashAll(false);
+        long checkpointCount = countCheckpoints();
+        assertAllTasksRun();
+        assertThat(countCheckpoints()).isEqualTo(checkpointCount);
+        getOutput().endOutage();
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(countCheckpoints()).isGreaterThan(checkpointCount);
+    }
+
+    @Test
+    void idleTaskAppendsNoCheckpoint() {
+        startIdleWorker();
+        runFor(ROUND_DURATION_MS);
+        long checkpointCount = countCheckpoints();
+
+        runFor(3 * ROUND_DURATION_MS);
+
+        assertThat(countCheckpoints()).isPositive().isEqualTo(checkpointCount);
+    }
+
+    @Test
+    void acquisitionWithoutAnElectionReadsNoForeignRecords() {
+        startWorkers(2, 1, 1, 20_000);
+        producer.stop();
+        runFor(2_000);
+        long plainMs = measureAcquisitionMs();
+        appendForeignRecords(200_000);
+
+        assertThat(measureAcquisitionMs()).isLessThan(plainMs + 200);
+    }
+
+    @Test
+    void stationaryStableOffsetIsReportedUntilItsTransactionEnds() {
+        startWorkers(1, 0, AUDITED_TASK_COUNT, 5_000);
+        SimulatedTransaction hanging = environment.cluster().beginTransaction();
+        long offset = hanging.append(new ProducerRecord<>(getOutputTopic(), 0, null, new byte[1]));
+        runFor(2 * ROUND_DURATION_MS);
+
+        assertThat(fleet.listCopies(0).get(0).stall()).satisfies(stall -> {
+            assertThat(stall.cause()).isEqualTo(Stall.Cause.OPEN_OUTPUT_TRANSACTION);
+            assertThat(stall.detail()).contains(getOutput().getName().toString(), "--start-offset " + offset);
+        });
+        hanging.abort();
+        runFor(ROUND_DURATION_MS);
+        assertThat(fleet.listCopies(0).get(0).stall()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostCommitWhoseResultsHaveLostTheirMarkerHaltsUntilTheyAreAborted(boolean isIdForgotten) {
+        startIdleWorker();
+        StateDisk earlierDisk = fleet.machines().get(0).getDisk().copy(1);
+        var earlierOffsets = Map.copyOf(environment.cluster().getGroupOffsets());
+        long changelogEnd = getChangelog().getOffsets().end();
+        long outputEnd = getOutput().getOffsets().end();
+        producer.appendTo(0);
+        runFor(2_000);
+        setWorkerEnabled(false);
+
+        fleet.machines().get(0).replaceDisk(earlierDisk);
+        environment.cluster().getGroupOffsets().putAll(earlierOffsets);
+        getChangelog().truncateTo(changelogEnd);
+        Runnable abortTransaction = getOutput().loseLastMarker();
+        if (isIdForgotten) {
+            environment.cluster().forgetTransactionalIds();
+        }
+        setWorkerEnabled(true);
+        runFor(20_000);
+
+        assertThat(fleet.listCopies(0).get(0).verdict().reason())
+                .contains(getOutput().getName() + " has lost the marker", "--start-offset " + outputEnd);
+        abortTransaction.run();
+        clearHalt();
+        assertThat(getOutput().readCommitted(outputEnd)).hasSize(1);
+    }
+
+    private long measureAcquisitionMs() {
+        fleet.crashAll(false);
+        assertThat(scheduler.runUntil(() -> fleet.countCopies(0, PhaseName.ACQUIRING) > 0, 60_000))
+                .isTrue();
+        long startMs = scheduler.getMonotonicMs();
+        assertThat(scheduler.runUntil(() -> fleet.countCopies(0, PhaseName.RUNNING) > 0, 60_000))
+                .isTrue();
+        return scheduler.getMonotonicMs() - startMs;
+    }
+
+    private void startIdleWorker() {
+        startWorkers(1, 0, AUDITED_TASK_COUNT, 8_000);
+        producer.stop();
+        runFor(2_000);
+    }
+
+    private void produceFor(long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 500) {
+            producer.appendToAll();
+            runFor(500);
+        }
+    }
+
+    private void setWorkerEnabled(boolean isEnabled) {
+        fleet.machines().get(0).setEnabled(isEnabled);
+        if (!isEnabled) {
+            fleet.crashAll(false);
+            runFor(1_000);
+        }
+    }
+
+    private void truncateOutput(long offset, boolean isRefilled) {
+        long end = getOutput().getOffsets().end();
+        getOutput().truncateTo(offset);
+        appendForeignRecords(isRefilled ? end + 5 : 0);
+    }
+
+    private void appendForeignRecords(long endOffset) {
+        while (getOutput().getOffsets().end() < endOffset) {
+            environment.cluster().append(new ProducerRecord<>(getOutputTopic(), 0, new byte[1], new byte[1]));
+        }
+    }
+
+    private void clearHalt() {
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(
+                        environment.getTopics().getControl().topic(),
+                        0,
+                        "halt/0".getBytes(StandardCharsets.UTF_8),
+                        null));
+        runFor(20_000);
+    }
+
+    /** Returns the input offsets of the results from {@code outputOffset} on, by task. */
+    private Map<Integer, LongSummaryStatistics> summarizeInputs(long outputOffset) {
+        return getOutput().readCommitted(outputOffset).stream()
+                .flatMap(result -> SOURCE.matcher(new String(result.value(), StandardCharsets.UTF_8))
+                        .results())
+                .collect(Collectors.groupingBy(
+                        match -> Integer.valueOf(match.group(1)),
+                        Collectors.summarizingLong(match -> Long.parseLong(match.group(2)))));
+    }
+
+    /** Each input of {@link #produceFor} has a commit of its own, so the ranges are exact. */
+    private void assertHaltsName(Map<Integer, LongSummaryStatistics> lostInputs) {
+        assertThat(lostInputs).isNotEmpty();
+        for (int task = 0; task < AUDITED_TASK_COUNT; task++) {
+            LongSummaryStatistics lost = lostInputs.get(task);
+            assertThat(fleet.listCopies(task).get(0).phase())
+                    .as("phase of task %d", task)
+                    .isEqualTo(lost == null ? PhaseName.RUNNING : PhaseName.HALTED);
+            if (lost != null) {
+                assertThat(readHaltRange(task)).isEqualTo(new OffsetRange(lost.getMin(), lost.getMax() + 1));
+            }
+        }
+    }
+
+    private OffsetRange readHaltRange(int task) {
+        String reason = fleet.listCopies(task).get(0).verdict().reason();
+        Matcher range = Pattern.compile("offsets (\\d+) to (\\d+) of "
+                        + environment.listExternalInputs().get(0) + "-" + task)
+                .matcher(reason);
+        assertThat(reason).contains(getOutput().getName() + " has lost committed results");
+        assertThat(range.find()).as(reason).isTrue();
+        return new OffsetRange(Long.parseLong(range.group(1)), Long.parseLong(range.group(2)) + 1);
+    }
+
+    private void assertAllTasksRun() {
+        runFor(ROUND_DURATION_MS);
+        for (int task = 0; task < AUDITED_TASK_COUNT; task++) {
+            assertThat(fleet.countCopies(task, PhaseName.RUNNING))
+                    .as("running copies among %s", fleet.listCopies(task))
+                    .isOne();
+        }
+    }
+
+    private long countCheckpoints() {
+        return getChangelog().readCommitted(0).stream()
+                .filter(record -> Arrays.equals(record.key(), "audit".getBytes(StandardCharsets.UTF_8)))
+                .count();
+    }
+
+    private String getOutputTopic() {
+        return environment.getTopics().outputs().get(0);
+    }
+
+    private SimulatedPartition getOutput() {
+        return environment.getPartition(getOutputTopic(), 0);
+    }
+
+    private SimulatedPartition getChangelog() {
+        return environment.getPartition(environment.getTopics().getChangelog(), 0);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.attest.audit;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.io.RecordCodec;
+import java.util.UUID;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader epochs up to which a task is audited. Each commit and each checkpoint has them, so an acquisition that finds
+ * the same ones needs no other evidence.
+ *
+ * @param outputHash a hash of the topic IDs and leader epochs of the partitions that the task can write
+ * @param generation that of the task's baseline
+ */
+public record AuditedEpochs(int changelogEpoch, int outputHash, long generation) {
+    /** For the commit of an operator, after which the next acquisition audits everything. */
+    public static final AuditedEpochs NONE = new AuditedEpochs(-1, 0, -1);
+
+    private static final String HEADER_KEY = "a";
+    private static final RecordCodec<AuditedEpochs> CODEC = new RecordCodec<>(AuditedEpochs.class);
+
+    /** Returns the header of a commit's last part, from feature level 4 on. */
+    public Header encodeHeader() {
+        return new RecordHeader(HEADER_KEY, CODEC.encode(this));
+    }
+
+    static @Nullable AuditedEpochs decodeHeader(Headers headers) {
+        Header header = headers.lastHeader(HEADER_KEY);
+        try {
+            return header == null || header.value() == null ? null : CODEC.decode(header.value());
+        } catch (CorruptionException e) {
+            return NONE;
+        }
+    }
+
+    /** Returns one partition's term of the sum {@code outputHash}. */
+    static int hashEpoch(UUID topicId, int partition, int leaderEpoch) {
+        return Hashing.xxh3_64()
+                .hashStream()
+                .putUUID(topicId)
+                .putInt(partition)
+                .putInt(leaderEpoch)
+                .getAsInt();
+    }
+}

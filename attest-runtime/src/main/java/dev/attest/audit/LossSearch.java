@@ -1,0 +1,227 @@
+package dev.attest.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.attest.log.OutputIndex;
+import dev.attest.log.TransactionId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares a task's transactions with one output partition, from the last one back to one that precedes the election.
+ * Only the identity, the record count and the first marker of its batches prove that a transaction is present.
+ */
+final class LossSearch {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LossSearch.class);
+    private static final long MARKER_TIMEOUT_MS = 10_000;
+
+    /**
+     * The transactions from the changelog offset {@code changelogStart} up to {@code changelogEnd}.
+     *
+     * @param endOffset above their records. If they are audited, also above their markers
+     * @param epochEnd where the partition ends the leader epoch that had them, or {@link Long#MAX_VALUE}
+     */
+    record Span(long changelogStart, long changelogEnd, long endOffset, long epochEnd, boolean isAudited) {}
+
+    private final TaskHistory history;
+    private final TopicPartition partition;
+    private final BatchIndex output;
+    private final long logStart;
+    private final boolean requiresProof;
+
+    /** Torn transactions whose records in this partition a repair has repeated. */
+    private final Set<TransactionId> superseded = new HashSet<>();
+
+    /** For a torn transaction, the offset of the repair that has committed its commit record. */
+    private final Map<TransactionId, Long> repairOffsets = new HashMap<>();
+
+    /** Torn transactions that a repair has completed without repeating their records in this partition. */
+    private final Set<TransactionId> completed = new HashSet<>();
+
+    /** Within a span, a producer's earlier transactions precede its intact one, and so do their markers. */
+    private final Set<Long> intactProducerIds = new HashSet<>();
+
+    private long position;
+    private long stopOffset;
+    private long lossStart = Long.MAX_VALUE;
+    private long lossEnd = -1;
+    private long outputOffset = Long.MAX_VALUE;
+    private boolean isProven;
+
+    /** Whether the earliest lost transaction only repeats the results of earlier commits. */
+    private boolean lacksLostCommit;
+
+    /** Unless {@code requiresProof}, no checkpoint says which topics and elections concern the transactions, so only a contradiction after an election counts. */
+    LossSearch(TaskHistory history, TopicPartition partition, long logStart, boolean requiresProof) {
+        this.history = history;
+        this.partition = partition;
+        this.logStart = logStart;
+        this.requiresProof = requiresProof;
+        output = new BatchIndex(history.reader, partition);
+    }
+
+    /** {@code spans} are in changelog order. It restores the lost marker of a transaction that has all its records. */
+    CompletableFuture<Optional<LostResults>> findLoss(List<Span> spans) {
+        Deque<Span> remaining = new ArrayDeque<>(spans);
+        return history.reader
+                .repeatWhile(() -> remaining.isEmpty()
+                        ? completedFuture(false)
+                        : checkSpan(remaining.removeLast()).thenApply(done -> true))
+                .thenCompose(done -> lossEnd < 0
+                        ? completedFuture(Optional.empty())
+                        : history.findProgress(lossStart)
+                                .thenCombine(
+                                        history.findProgress(lossEnd),
+                                        (start, end) -> Optional.of(
+                                                new LostResults(partition, outputOffset, start, end, isProven))));
+    }
+
+    private CompletableFuture<Void> checkSpan(Span span) {
+        intactProducerIds.clear();
+        position = span.changelogEnd();
+        stopOffset = span.changelogStart();
+        return history.reader.repeatWhile(() -> position <= stopOffset && !lacksLostCommit
+                ? completedFuture(false)
+                : history.findPrevious(position).thenCompose(previous -> {
+                    if (previous.isEmpty()) {
+                        if (lacksLostCommit || (span.isAudited() && intactProducerIds.isEmpty())) {
+                            addLoss(
+                                    0,
+                                    lossEnd < 0 ? history.endOffset : lossEnd,
+                                    span.epochEnd(),
+                                    /* isContradicted= */ true);
+                        }
+                        return completedFuture(false);
+                    }
+                    position = previous.get().getFirstOffset();
+                    return position < stopOffset && !lacksLostCommit
+                            ? completedFuture(false)
+                            : history.waitForMarker(previous.get())
+                                    .thenCompose(trace -> checkTransaction(previous.get(), trace, span))
+                                    .thenApply(done -> true);
+                }));
+    }
+
+    private CompletableFuture<Void> checkTransaction(LoggedTransaction transaction, Trace changelogTrace, Span span) {
+        OutputIndex.Range range = transaction.getRanges().get(partition);
+        if (superseded.contains(transaction.id)) {
+            if (lacksLostCommit && transaction.hasCommitRecord()) {
+                lossStart = position;
+                lacksLostCommit = false;
+            }
+        } else if (changelogTrace.isCommitted()
+                || (transaction.hasCommitRecord() ? repairOffsets.keySet() : completed).contains(transaction.id)) {
+            long commitOffset = repairOffsets.getOrDefault(transaction.id, position);
+            if (range == null) {
+                completed.addAll(transaction.listRepairedTransactions());
+                if (transaction.hasCommitRecord()) {
+                    transaction.listRepairedTransactions().forEach(id -> repairOffsets.putIfAbsent(id, commitOffset));
+                }
+            } else {
+                superseded.addAll(transaction.listRepairedTransactions());
+                if (lacksLostCommit || !intactProducerIds.contains(transaction.id.producerId())) {
+                    return findDecidedTrace(transaction.id, range)
+                            .thenCompose(trace -> judgeTrace(transaction, commitOffset, range, trace, span));
+                }
+            }
+        }
+        return completedFuture(null);
+    }
+
+    private CompletableFuture<Void> judgeTrace(
+            LoggedTransaction transaction, long commitOffset, OutputIndex.Range range, Trace trace, Span span) {
+        if (trace.isCommitted()
+                && Objects.requireNonNull(trace.marker()).baseOffset() < span.epochEnd()
+                && (trace.gapEndOffset() >= 0 || trace.hasRecords(range.firstSequence(), range.recordCount()))) {
+            return addIntactProducer(transaction.id.producerId(), span);
+        }
+        boolean isDeleted = trace.gapEndOffset() >= 0 && !trace.isAborted() && !trace.isOpen();
+        if (isDeleted
+                && (!requiresProof
+                        || !intactProducerIds.isEmpty()
+                        || (span.endOffset() <= span.epochEnd() && span.epochEnd() > logStart))) {
+            return addIntactProducer(transaction.id.producerId(), span);
+        }
+        // The transaction can have followed the election, if its writer's metadata was stale.
+        boolean isPresent = trace.isCommitted()
+                && (trace.hasRecords(range.firstSequence(), range.recordCount())
+                        || (trace.gapEndOffset() > span.epochEnd()
+                                && !span.isAudited()
+                                && span.endOffset() < Long.MAX_VALUE));
+        if (!isPresent && (requiresProof || span.epochEnd() < Long.MAX_VALUE)) {
+            addLoss(
+                    position,
+                    commitOffset + 1,
+                    trace.batches().isEmpty()
+                            ? Math.min(span.epochEnd(), span.endOffset())
+                            : trace.batches().get(0).baseOffset(),
+                    !isDeleted || span.isAudited() || span.epochEnd() > trace.gapEndOffset());
+            lacksLostCommit = !transaction.hasCommitRecord();
+        }
+        return completedFuture(null);
+    }
+
+    /** The markers of other producers can be later, unless a checkpoint before the intact transaction covers them. */
+    private CompletableFuture<Void> addIntactProducer(long producerId, Span span) {
+        if (lacksLostCommit) {
+            return completedFuture(null);
+        }
+        intactProducerIds.add(producerId);
+        long intactOffset = position;
+        return !span.isAudited() || stopOffset > 0
+                ? completedFuture(null)
+                : new TaskHistory(history.reader, history.changelog, history.changelogId, intactOffset)
+                        .findCheckpoint()
+                        .thenAccept(checkpoint -> stopOffset =
+                                checkpoint.map(AuditCheckpoint::position).orElse(intactOffset));
+    }
+
+    private void addLoss(long changelogStart, long changelogEnd, long firstOffset, boolean isContradicted) {
+        lossStart = Math.min(lossStart, changelogStart);
+        lossEnd = Math.max(lossEnd, changelogEnd);
+        outputOffset = Math.min(outputOffset, firstOffset);
+        isProven |= isContradicted;
+    }
+
+    /** Gives an open trace only if the partition lacks some of the transaction's records, of any task. */
+    private CompletableFuture<Trace> findDecidedTrace(TransactionId id, OutputIndex.Range range) {
+        EvidenceReader reader = history.reader;
+        return output.waitForMarker(id, range.searchOffset(), reader.getNowMs() + MARKER_TIMEOUT_MS)
+                .thenCompose(trace -> {
+                    if (!trace.isOpen() || !trace.hasRecords(0, range.getTotalRecordCount())) {
+                        return completedFuture(trace);
+                    }
+                    long offset = trace.batches().get(0).baseOffset();
+                    return reader.sendRequest(
+                                    "write a commit marker to " + partition,
+                                    log -> log.writeCommitMarker(partition, id).handle((done, failure) -> {
+                                        if (failure == null) {
+                                            LOGGER.warn(
+                                                    "Wrote the commit marker that {} lacked, for the transaction at offset {}",
+                                                    partition,
+                                                    offset);
+                                        } else {
+                                            LOGGER.error(
+                                                    "{} has no marker for the committed transaction at offset {}. Aborting it loses results. Cannot write its commit marker: {}",
+                                                    partition,
+                                                    offset,
+                                                    failure.getMessage());
+                                        }
+                                        return failure == null ? 0 : MARKER_TIMEOUT_MS;
+                                    }))
+                            .thenCompose(delayMs -> reader.waitUntilMs(reader.getNowMs() + delayMs))
+                            .thenCompose(done -> findDecidedTrace(id, range));
+                });
+    }
+}

@@ -1,0 +1,181 @@
+package dev.attest.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.attest.changelog.ChainCheck;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.changelog.OutputHeader;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltCause;
+import dev.attest.control.OutputOffsets;
+import dev.attest.control.PublishedCommit;
+import dev.attest.log.BatchHeader;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.PublishedOffset;
+import dev.attest.log.WriteReceipt;
+import dev.attest.store.CommitHash;
+import dev.attest.store.CommitPoint;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a task's last commit with the evidence outside the changelog: the consumer group and the outputs. A later
+ * commit explains any finding, so the caller must rule one out afterwards.
+ */
+public final class LostCommitCheck {
+    /** An output topic to whose partition only this task writes, and that partition's high watermark. */
+    public record OutputEnd(String topic, UUID topicId, long offset) {}
+
+    private final TopicPartition changelog;
+    private final EvidenceReader reader;
+    private final @Nullable CommitPoint last;
+    private final ControlRecord.Baseline baseline;
+    private final List<CompletableFuture<Optional<LogDamageException>>> searches = new ArrayList<>();
+    private final List<WriteReceipt.Append> lostAppends = new ArrayList<>();
+    private @Nullable WriteReceipt receipt;
+    private @Nullable CompletableFuture<?> receiptCheck;
+
+    /**
+     * Creates the check of a changelog that ends with {@code last}.
+     *
+     * @param headerOffsets the {@link OutputHeader} of {@code last}
+     * @param recorded the task's baseline in the control topic
+     */
+    public LostCommitCheck(
+            EvidenceReader reader,
+            TopicPartition changelog,
+            @Nullable CommitPoint last,
+            OutputOffsets headerOffsets,
+            ControlRecord.@Nullable Baseline recorded) {
+        this.reader = reader;
+        this.changelog = changelog;
+        this.last = last;
+        CommitHash hash = last == null ? CommitHash.NONE : last.header().hash();
+        baseline = recorded != null && recorded.commitHash().equals(hash)
+                ? recorded
+                : new ControlRecord.Baseline(
+                        changelog.partition(), recorded == null ? 0 : recorded.generation(), hash, headerOffsets);
+    }
+
+    /** Returns the baseline of the last commit. */
+    public ControlRecord.Baseline getBaseline() {
+        return baseline;
+    }
+
+    /** Returns whether the comparison of the changelog with the task's {@link WriteReceipt} in {@code offsets} has ended. */
+    public boolean pollReceipt(Map<TopicPartition, PublishedOffset> offsets, UUID changelogId) {
+        if (receiptCheck == null) {
+            receipt = Optional.ofNullable(offsets.get(changelog))
+                    .flatMap(WriteReceipt::decodeOffset)
+                    .filter(stored -> stored.origin().changelogId().equals(changelogId)
+                            && stored.origin().generation() >= baseline.generation())
+                    .orElse(null);
+            receiptCheck =
+                    EvidenceReader.runAll(receipt == null ? List.of() : receipt.listAppends(), this::checkAppend);
+        }
+        return reader.poll(receiptCheck);
+    }
+
+    /** A record below the log start is not lost. */
+    private CompletableFuture<Void> checkAppend(WriteReceipt.Append append) {
+        return reader.findEndOffset(changelog).thenCompose(end -> {
+            if (append.offset() >= end) {
+                lostAppends.add(append);
+                return completedFuture(null);
+            }
+            return reader.scanPages(changelog, append.offset(), (offset, page) -> {
+                if (page.batches().stream()
+                        .anyMatch(batch -> batch.baseOffset() <= offset
+                                && (batch.isMarker()
+                                        || !batch.getTransactionId().equals(append.transaction())))) {
+                    lostAppends.add(append);
+                }
+                return page.nextOffset() > offset ? -1 : offset;
+            });
+        });
+    }
+
+    /** Returns the origin of the first receipt after the barrier. Requires that {@link #pollReceipt} has returned true. */
+    public WriteReceipt.Origin createReceiptOrigin(UUID changelogId, long barrierOffset) {
+        return new WriteReceipt.Origin(
+                changelogId, baseline.generation(), barrierOffset + 1, receipt == null ? null : receipt.getAppend());
+    }
+
+    /** Requires that {@link #pollReceipt} has returned true. */
+    public boolean hasLostReceipt() {
+        return !lostAppends.isEmpty();
+    }
+
+    /** Returns the finding of what the task's group {@code offsets} name and the changelog lacks, or null, after {@link #pollReceipt}. */
+    public @Nullable LogDamageException findGroupEvidence(
+            Map<TopicPartition, PublishedOffset> offsets, UUID changelogId) {
+        return PublishedCommit.streamCommits(offsets)
+                .filter(commit -> commit.generation() >= baseline.generation()
+                        && commit.isMissingFrom(changelogId, last == null ? null : last.header()))
+                .max(Comparator.comparingLong(PublishedCommit::sequence))
+                .map(commit -> "commit " + commit.sequence() + " (hash " + commit.hash() + ")")
+                .or(() -> lostAppends.stream()
+                        .max(Comparator.comparingLong(WriteReceipt.Append::offset))
+                        .map(append -> "the record of " + append.transaction() + " at offset " + append.offset()))
+                .map(loss -> createLoss(loss + ", which the consumer group names"))
+                .orElse(null);
+    }
+
+    /**
+     * Starts an {@link OrphanResultSearch} of {@code output} if the baseline has an offset in it.
+     *
+     * @param producerIds known to be sessions'
+     * @param awaitsMarkers true only if the caller has fenced the task's sessions
+     */
+    public void startSearch(TaskHistory history, OutputEnd output, List<Long> producerIds, boolean awaitsMarkers) {
+        Long startOffset = baseline.outputs().findOffset(output.topicId());
+        if (startOffset != null && startOffset < output.offset()) {
+            TopicPartition partition = new TopicPartition(output.topic(), changelog.partition());
+            searches.add(new OrphanResultSearch(history, last == null ? 0 : last.offset(), partition, producerIds)
+                    .findOrphan(new OffsetRange(startOffset, output.offset()), awaitsMarkers)
+                    .thenApply(orphan -> orphan.map(trace -> createException(partition, trace))));
+        }
+    }
+
+    /** Starts a {@link SharedOrphanSearch}. Requires that the task's sessions are fenced. */
+    public void startSharedSearch(TaskHistory history, SharedOrphanSearch.Scope scope) {
+        searches.add(SharedOrphanSearch.findOrphan(history, scope)
+                .thenApply(orphan -> orphan.map(found -> createLoss("commits whose results are in " + found.getKey()
+                        + ", as at offset " + found.getValue() + ", unless they are those of another task"))));
+    }
+
+    private LogDamageException createException(TopicPartition output, Trace orphan) {
+        BatchHeader first = orphan.batches().get(0);
+        return orphan.isOpen()
+                ? new HangingTransaction(output, first.baseOffset(), first.getTransactionId())
+                        .createException(changelog)
+                : createLoss("commits whose results are in " + output + ", as at offset " + first.baseOffset());
+    }
+
+    /** Returns whether all searches have ended. */
+    public boolean pollSearches() {
+        return searches.stream().allMatch(reader::poll);
+    }
+
+    /** Returns the finding of a result whose commit the changelog lacks, or null, once the searches have ended. */
+    public @Nullable LogDamageException findOutputEvidence() {
+        return searches.stream()
+                .flatMap(search -> search.join().stream())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private LogDamageException createLoss(String loss) {
+        return new LogDamageException(
+                new HaltCause.LostCommits(),
+                changelog + " has lost " + loss
+                        + (last == null ? ". It has no commit" : ". It ends with " + ChainCheck.describe(last)));
+    }
+}

@@ -1,0 +1,214 @@
+package dev.attest.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.attest.audit.AuditCheckpoint.Anchor;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+
+/** Audits the results of one task in all its output partitions, from its last {@link AuditCheckpoint} on. */
+public final class OutputAudit {
+    /**
+     * One audit of all partitions.
+     *
+     * @param auditedPosition the changelog offset below which all transactions are audited
+     * @param markerWait ends at {@code markerDeadlineMs}, when the markers should have arrived, so that offsets suffice as evidence
+     * @param requiresProof whether a checkpoint precedes the transactions, which says what elections concern them
+     */
+    record Round(
+            TaskHistory history,
+            PartitionMonitor monitor,
+            long auditedPosition,
+            long markerDeadlineMs,
+            CompletableFuture<Void> markerWait,
+            boolean requiresProof,
+            List<LostResults> losses) {}
+
+    private final LogDescription description;
+    private final Set<String> managedTopics;
+    private final PartitionMonitor monitor;
+    private final Map<TopicPartition, PartitionAudit> partitions = new LinkedHashMap<>();
+    private final List<LostResults> losses = new ArrayList<>();
+    private boolean isLoaded;
+    private boolean hasCheckpoint;
+    private long auditedPosition;
+
+    OutputAudit(LogDescription description, List<String> managedTopics, PartitionMonitor monitor) {
+        this.description = description;
+        this.managedTopics = new HashSet<>(managedTopics);
+        this.monitor = monitor;
+    }
+
+    /** Gives what the task's next owner would find, in each of the outputs that {@code description} has. */
+    public static CompletableFuture<List<LostResults>> findLosses(
+            Log log, TaskHistory history, LogDescription description) {
+        return createForCommand(log, history, description).auditAll(history);
+    }
+
+    /**
+     * Records that an operator has accepted the task's present {@link #findLosses losses}, or has written them again.
+     * Requires that the task is fenced, and that {@code history} includes every transaction.
+     */
+    public static CompletableFuture<Void> acceptLosses(Log log, TaskHistory history, LogDescription description) {
+        OutputAudit audit = createForCommand(log, history, description);
+        EvidenceReader reader = history.reader;
+        return audit.auditAll(history)
+                .thenCompose(losses -> losses.isEmpty()
+                        ? completedFuture(null)
+                        : EvidenceReader.runAll(
+                                        losses.stream().map(LostResults::output).toList(),
+                                        output -> reader.sendRequest(
+                                                        "find the end of " + output,
+                                                        unused -> audit.monitor.fetchState(output, Long.MAX_VALUE))
+                                                .thenAccept(state -> audit.getPartition(output)
+                                                        .setAnchor(new Anchor(
+                                                                state.leaderEpoch(),
+                                                                state.highWatermark(),
+                                                                history.endOffset,
+                                                                state.highWatermark()))))
+                                .thenCompose(done -> reader.sendRequest(
+                                        "append an audit checkpoint to " + history.changelog,
+                                        target -> audit.appendCheckpoint(target, history, AuditedEpochs.NONE)))
+                                .thenAccept(position -> {}));
+    }
+
+    private static OutputAudit createForCommand(Log log, TaskHistory history, LogDescription description) {
+        return new OutputAudit(description, List.of(), new PartitionMonitor(log, history.reader::getNowMs));
+    }
+
+    CompletableFuture<List<LostResults>> auditAll(TaskHistory history) {
+        return loadHistory(history)
+                .thenCompose(done -> auditPartitions(history, history.reader.getNowMs()))
+                .thenApply(unaudited -> {
+                    if (unaudited.size() > losses.size()) {
+                        throw new LogException(
+                                "Cannot audit the results in " + unaudited + ": a leader is unavailable or has changed",
+                                null);
+                    }
+                    return losses;
+                });
+    }
+
+    /** Returns the findings so far. */
+    List<LostResults> getLosses() {
+        return losses;
+    }
+
+    PartitionAudit getPartition(TopicPartition partition) {
+        return partitions.computeIfAbsent(partition, PartitionAudit::new);
+    }
+
+    boolean hasOlderWrite() {
+        return partitions.values().stream().anyMatch(PartitionAudit::hasOlderWrite);
+    }
+
+    Set<TopicPartition> getPartitions() {
+        return partitions.keySet();
+    }
+
+    UUID getTopicId(String topic) {
+        return Objects.requireNonNull(description.topics().get(topic)).id();
+    }
+
+    /** Reads the last checkpoint, and which partitions the later transactions wrote. It does so once. */
+    CompletableFuture<Void> loadHistory(TaskHistory history) {
+        if (isLoaded) {
+            return completedFuture(null);
+        }
+        return history.findCheckpoint().thenCompose(checkpoint -> {
+            long position = checkpoint
+                    .map(AuditCheckpoint::position)
+                    .or(history::findOldCommitOffset)
+                    .orElse(0L);
+            return history.readTransactions(position).thenAccept(transactions -> {
+                Set<String> replacedTopics = new HashSet<>();
+                description
+                        .topics()
+                        .forEach((name, topic) -> checkpoint.stream()
+                                .flatMap(found -> found.streamOutputs(name))
+                                .forEach(output -> {
+                                    if (!output.topicId().equals(topic.id())) {
+                                        replacedTopics.add(name);
+                                        return;
+                                    } else if (output.isManaged()) {
+                                        managedTopics.add(name);
+                                    }
+                                    output.anchors()
+                                            .forEach((index, anchor) -> getPartition(new TopicPartition(name, index))
+                                                    .setAnchor(anchor));
+                                }));
+                transactions.stream()
+                        .flatMap(transaction -> transaction.getRanges().keySet().stream())
+                        .distinct()
+                        .filter(partition -> exists(partition) && !replacedTopics.contains(partition.topic()))
+                        .forEach(partition -> getPartition(partition).inheritWrites(history.endOffset));
+                auditedPosition = position;
+                hasCheckpoint = checkpoint.isPresent();
+                isLoaded = true;
+            });
+        });
+    }
+
+    private boolean exists(TopicPartition partition) {
+        LogDescription.Topic topic = description.topics().get(partition.topic());
+        return topic != null && partition.partition() < topic.getPartitionCount();
+    }
+
+    /** Audits the transactions of {@code history}, after {@link #loadHistory}, and gives the partitions that have not passed. */
+    CompletableFuture<List<TopicPartition>> auditPartitions(TaskHistory history, long markerDeadlineMs) {
+        CompletableFuture<Void> markerWait = markerDeadlineMs > history.reader.getNowMs()
+                ? history.reader.waitUntilMs(markerDeadlineMs)
+                : completedFuture(null);
+        Round round = new Round(history, monitor, auditedPosition, markerDeadlineMs, markerWait, hasCheckpoint, losses);
+        Set<TopicPartition> unaudited = new LinkedHashSet<>(partitions.keySet());
+        return EvidenceReader.runAll(
+                        partitions.entrySet(),
+                        entry -> entry.getValue()
+                                .auditWrites(round)
+                                .thenApply(isAudited -> isAudited && unaudited.remove(entry.getKey())))
+                .thenApply(done -> {
+                    auditedPosition = unaudited.isEmpty() ? history.endOffset : auditedPosition;
+                    return List.copyOf(unaudited);
+                });
+    }
+
+    /** Makes deleted evidence count against unaudited results from now on. */
+    void recordCheckpoint() {
+        hasCheckpoint = true;
+    }
+
+    /** Gives the position of the checkpoint once it is stored. */
+    CompletableFuture<Long> appendCheckpoint(Log log, TaskHistory history, AuditedEpochs epochs) {
+        Map<String, SortedMap<Integer, Anchor>> anchors = new LinkedHashMap<>();
+        partitions.forEach((partition, audit) -> anchors.computeIfAbsent(partition.topic(), topic -> new TreeMap<>())
+                .put(partition.partition(), audit.getAnchor()));
+        List<AuditCheckpoint.Output> outputs = anchors.entrySet().stream()
+                .map(topic -> new AuditCheckpoint.Output(
+                        topic.getKey().hashCode(),
+                        getTopicId(topic.getKey()),
+                        managedTopics.contains(topic.getKey()),
+                        topic.getValue()))
+                .toList();
+        return AuditCheckpoint.create(history.changelogId, history.endOffset, epochs, outputs)
+                .appendTo(
+                        log,
+                        history.changelog,
+                        Objects.requireNonNull(description.topics().get(history.changelog.topic()))
+                                .maxRecordBytes())
+                .thenApply(done -> history.endOffset);
+    }
+}

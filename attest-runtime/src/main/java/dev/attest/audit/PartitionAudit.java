@@ -1,0 +1,188 @@
+package dev.attest.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.attest.audit.AuditCheckpoint.Anchor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** What one task has written to one output partition, and how much of that is audited ({@code models/audit.pml}). */
+final class PartitionAudit {
+    /** An open transaction is reported after twice the default {@code transaction.timeout.ms} of a session. */
+    static final long MIN_BLOCK_MS = 20_000;
+
+    /** Transactions below the changelog offset {@code changelogEnd}, appended in or after {@code leaderEpoch} and below {@code endOffset}. */
+    private record Write(int leaderEpoch, long endOffset, long changelogEnd) {}
+
+    private final TopicPartition partition;
+    private final List<Write> unaudited = new ArrayList<>();
+    private Anchor anchor = Anchor.NONE;
+    private PartitionMonitor.@Nullable State lastState;
+    private long stableSinceMs;
+    private long blockedMs;
+    private long acknowledgedEnd;
+    private int epochAtSeal;
+
+    PartitionAudit(TopicPartition partition) {
+        this.partition = partition;
+    }
+
+    Anchor getAnchor() {
+        return anchor;
+    }
+
+    void setAnchor(Anchor value) {
+        anchor = value;
+    }
+
+    /** Adds the transactions of earlier owners, whose offsets are unknown. */
+    void inheritWrites(long changelogEnd) {
+        unaudited.add(0, new Write(anchor.leaderEpoch(), Long.MAX_VALUE, changelogEnd));
+    }
+
+    void observeEnd(long endOffset) {
+        acknowledgedEnd = endOffset;
+    }
+
+    /** Returns whether a transaction after the audited ones can precede the anchor's epoch, as its next owner would not know. */
+    boolean hasOlderWrite() {
+        return unaudited.stream().anyMatch(write -> write.leaderEpoch() < anchor.leaderEpoch());
+    }
+
+    /** Precedes a transaction, and returns the lowest offset that it may get. */
+    long beginWrite(int knownEpoch) {
+        epochAtSeal = Math.max(epochAtSeal, Math.max(knownEpoch, anchor.leaderEpoch()));
+        return acknowledgedEnd;
+    }
+
+    /** Adds a confirmed transaction, and returns whether it shows an election that is not audited. */
+    boolean addWrite(int leaderEpoch, long endOffset, long changelogEnd) {
+        int epoch = Math.max(epochAtSeal, leaderEpoch);
+        unaudited.removeIf(earlier -> earlier.leaderEpoch() == epoch && earlier.endOffset() == acknowledgedEnd);
+        unaudited.add(new Write(epoch, endOffset, changelogEnd));
+        acknowledgedEnd = endOffset;
+        boolean isNewEpoch = epoch > epochAtSeal;
+        epochAtSeal = epoch;
+        return isNewEpoch;
+    }
+
+    /** Audits the transactions so far. Gives true once the anchor covers them, and false if they are lost or unavailable. */
+    CompletableFuture<Boolean> auditWrites(OutputAudit.Round round) {
+        List<Write> writes = new ArrayList<>(unaudited);
+        CompletableFuture<?> bound = writes.isEmpty()
+                        || writes.get(0).endOffset() < Long.MAX_VALUE
+                        || round.markerWait().isDone()
+                ? completedFuture(null)
+                : fetchState(round, round.markerDeadlineMs() - 3 * TaskAudit.TICK_MS / 2)
+                        .thenAccept(found -> found.filter(state ->
+                                        state.leaderEpoch() == writes.get(0).leaderEpoch())
+                                .ifPresent(state -> writes.set(
+                                        0,
+                                        new Write(
+                                                state.leaderEpoch(),
+                                                state.highWatermark(),
+                                                writes.get(0).changelogEnd()))));
+        return bound.thenCompose(done -> round.markerWait())
+                .thenCompose(done -> fetchState(round, round.markerDeadlineMs()))
+                .thenCompose(
+                        state -> state.isEmpty() ? completedFuture(false) : compareWrites(round, writes, state.get()));
+    }
+
+    private CompletableFuture<Optional<PartitionMonitor.State>> fetchState(OutputAudit.Round round, long minRequestMs) {
+        return round.history().reader.waitForAttempt(round.monitor().fetchState(partition, minRequestMs));
+    }
+
+    private CompletableFuture<Boolean> compareWrites(
+            OutputAudit.Round round, List<Write> writes, PartitionMonitor.State state) {
+        recordState(state);
+        return listSuspectSpans(round, writes, state)
+                .thenCompose(spans -> spans.isEmpty()
+                        ? completedFuture(advanceAnchor(writes, state, state.highWatermark()))
+                        : searchLoss(round.history(), spans, round.requiresProof() && !anchor.equals(Anchor.NONE))
+                                .thenCompose(loss -> {
+                                    loss.ifPresent(round.losses()::add);
+                                    return loss.isPresent()
+                                            ? completedFuture(false)
+                                            : fetchState(round, Long.MAX_VALUE)
+                                                    .thenApply(after -> after.isPresent()
+                                                            && after.get().leaderEpoch() == state.leaderEpoch()
+                                                            && advanceAnchor(
+                                                                    writes,
+                                                                    state,
+                                                                    after.get().highWatermark()));
+                                }));
+    }
+
+    /** Gives the transactions that an election can have affected, or that can lack their markers. */
+    private CompletableFuture<List<LossSearch.Span>> listSuspectSpans(
+            OutputAudit.Round round, List<Write> writes, PartitionMonitor.State state) {
+        List<CompletableFuture<LossSearch.Span>> spans = new ArrayList<>();
+        Write audited = new Write(anchor.leaderEpoch(), anchor.endOffset(), anchor.changelogEnd());
+        long changelogStart = 0;
+        for (Write write : Stream.concat(Stream.of(audited), writes.stream()).toList()) {
+            long start = changelogStart;
+            boolean isAudited = write.equals(audited);
+            changelogStart = isAudited ? Math.max(round.auditedPosition(), write.changelogEnd()) : write.changelogEnd();
+            if (write.leaderEpoch() != state.leaderEpoch()
+                    ? write.endOffset() > 0
+                    : !isAudited && write.endOffset() > state.stableOffset()) {
+                spans.add(round.history()
+                        .reader
+                        .sendRequest(
+                                "find the leader epochs of " + partition,
+                                log -> round.monitor().findEpochEnd(partition, write.leaderEpoch(), state.timeMs()))
+                        .thenApply(epochEnd -> new LossSearch.Span(
+                                start, write.changelogEnd(), write.endOffset(), epochEnd, isAudited)));
+            }
+        }
+        return CompletableFuture.allOf(spans.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> spans.stream()
+                        .map(CompletableFuture::join)
+                        .filter(span -> !span.isAudited() || span.epochEnd() < span.endOffset())
+                        .toList());
+    }
+
+    private CompletableFuture<Optional<LostResults>> searchLoss(
+            TaskHistory history, List<LossSearch.Span> spans, boolean requiresProof) {
+        return history.reader
+                .sendRequest("list the offsets of " + partition, log -> log.getOffsets(partition))
+                .thenCompose(
+                        offsets -> new LossSearch(history, partition, offsets.start(), requiresProof).findLoss(spans));
+    }
+
+    private boolean advanceAnchor(List<Write> writes, PartitionMonitor.State state, long markerEnd) {
+        long changelogEnd = writes.isEmpty()
+                ? anchor.changelogEnd()
+                : writes.get(writes.size() - 1).changelogEnd();
+        anchor = new Anchor(
+                state.leaderEpoch(),
+                writes.isEmpty() ? Math.min(anchor.endOffset(), markerEnd) : markerEnd,
+                changelogEnd,
+                state.highWatermark());
+        unaudited.removeIf(write -> write.changelogEnd() <= changelogEnd);
+        return true;
+    }
+
+    private void recordState(PartitionMonitor.State state) {
+        if (lastState == null
+                || lastState.stableOffset() != state.stableOffset()
+                || lastState.stableOffset() == lastState.highWatermark()) {
+            stableSinceMs = state.timeMs();
+        }
+        blockedMs = state.timeMs() - stableSinceMs;
+        lastState = state;
+    }
+
+    /** Describes an open transaction that holds the last stable offset. */
+    Optional<String> describeBlock() {
+        return Optional.ofNullable(blockedMs >= MIN_BLOCK_MS ? lastState : null)
+                .map(state -> "an open transaction blocks the readers of " + partition
+                        + ". If 'kafka-transactions find-hanging' lists it, end it with "
+                        + HangingTransaction.formatAbortCommand(partition, state.stableOffset()));
+    }
+}

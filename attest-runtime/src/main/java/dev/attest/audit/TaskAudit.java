@@ -1,0 +1,426 @@
+package dev.attest.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.attest.audit.PartitionMonitor.PartitionRange;
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
+import dev.attest.log.TransactionWriter;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.Stall;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The audit of one owner of a task, from its barrier on. The acquisition waits for it only after an election. While the
+ * task runs, rounds follow in the background: periodically, and as soon as a write shows an election.
+ */
+public final class TaskAudit {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TaskAudit.class);
+
+    /** Rounds start and read offsets at multiples of it, so that the tasks of a worker share the requests. */
+    static final long TICK_MS = 1_000;
+
+    /** An acquisition or a shutdown waits this long for evidence that is unavailable. */
+    private static final long WAIT_TIMEOUT_MS = 1_000;
+
+    /** Of a topic with more partitions, a task tracks only those that it reports on or has written. */
+    private static final int MAX_TRACKED_PARTITION_COUNT = 16;
+
+    private static final long RETRY_DELAY_MS = 5_000;
+    /** A partition that has lost its tail may never reach the end that it reported. */
+    static final long PROGRESS_TIMEOUT_MS = 30_000;
+
+    private static final long FINAL_MARKER_DELAY_MS = 50;
+
+    /** What the audits of a worker share. */
+    public record Context(
+            PartitionMonitor monitor,
+            ControlView control,
+            LogDescription description,
+            List<String> managedTopics,
+            long intervalMs) {
+        boolean hasCheckpoints() {
+            return control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
+        }
+    }
+
+    private final Changelog changelog;
+    private final Scheduling scheduling;
+    private final Context context;
+    private final OutputAudit outputs;
+    private final List<PartitionRange> writablePartitions = new ArrayList<>();
+    private final Map<String, PartitionMonitor.Epochs> epochsByTopic = new HashMap<>();
+    private final List<String> sharedTopics;
+    private final long barrierOffset;
+    private final long generation;
+    private final int taskCount;
+    private EvidenceReader reader;
+    private @Nullable CompletableFuture<?> round;
+    private AuditedEpochs epochs = AuditedEpochs.NONE;
+    private @Nullable Header header;
+    private @Nullable CommitPoint lastCommit;
+    private @Nullable Stall blockedOutput;
+    private Set<TopicPartition> sealedPartitions = Set.of();
+    private int changelogEpoch = -1;
+    private boolean hasChangelogElection;
+    private boolean mayHaveOrphans;
+    private long changelogEnd;
+    private long checkpointPosition = -1;
+    private long firstNeededOffset;
+    private long nextRoundMs;
+    private long sealedCount;
+    private long confirmedCount;
+
+    public TaskAudit(Changelog changelog, TaskHistory history, OutputTopics topics, Context context) {
+        this.changelog = changelog;
+        this.context = context;
+        scheduling = changelog.scheduling();
+        reader = history.reader;
+        sharedTopics = topics.shared();
+        ControlRecord.Baseline baseline = context.control().getBaseline(getTask());
+        generation = baseline == null ? 0 : baseline.generation();
+        taskCount = Objects.requireNonNull(
+                        context.description().topics().get(changelog.partition().topic()))
+                .getPartitionCount();
+        barrierOffset = history.endOffset;
+        changelogEnd = barrierOffset;
+        outputs = new OutputAudit(context.description(), context.managedTopics(), context.monitor());
+        context.description().topics().forEach((name, topic) -> {
+            if (sharedTopics.contains(name)) {
+                writablePartitions.add(new PartitionRange(name, topic.id(), 0, topic.getPartitionCount()));
+            } else if (topics.exclusive().contains(name)) {
+                writablePartitions.add(new PartitionRange(name, topic.id(), getTask(), getTask() + 1));
+            }
+        });
+        writablePartitions.forEach(range -> IntStream.range(range.start(), range.end())
+                .filter(index ->
+                        range.end() <= MAX_TRACKED_PARTITION_COUNT || index % taskCount == getTask() % range.end())
+                .forEach(index -> outputs.getPartition(new TopicPartition(range.topic(), index))));
+    }
+
+    /** Returns the time between rounds. Several fit into a truncation delay, because truncations wait for them. */
+    public static long computeIntervalMs(WorkerSettings settings) {
+        return Math.max(1, Math.min(settings.logCheckIntervalMs(), settings.truncationDelayMs() / 4) / TICK_MS)
+                * TICK_MS;
+    }
+
+    private int getTask() {
+        return changelog.partition().partition();
+    }
+
+    /**
+     * Starts the acquisition's audit, and completes once it is known whether the changelog can have lost commits after {@code last}.
+     *
+     * @param claimMs when the acquisition began
+     */
+    public CompletableFuture<Void> startAcquisition(TaskHistory history, @Nullable CommitPoint last, long claimMs) {
+        lastCommit = last;
+        long commitOffset = last == null ? 0 : last.offset();
+        var stated = history.listAuditedEpochs(commitOffset);
+        var tail = history.readTransactions(commitOffset);
+        round = fetchEpochs(claimMs)
+                .thenCombine(
+                        stated,
+                        (isKnown, candidates) -> isKnown
+                                && candidates.stream()
+                                        .anyMatch(candidate -> candidate.outputHash() == hashCurrentEpochs()))
+                .thenCombine(tail, (isAudited, transactions) -> {
+                    if (isAudited) {
+                        updateEpochs(hashCurrentEpochs());
+                    }
+                    return !isAudited && !transactions.isEmpty() && !writablePartitions.isEmpty();
+                })
+                .thenCompose(isDue -> isDue
+                        ? outputs.loadHistory(history)
+                                .thenCompose(done -> outputs.auditPartitions(history, scheduling.getNowMs()))
+                                .thenAccept(unaudited -> {})
+                        : completedFuture(null));
+        long passedMs = scheduling.getNowMs();
+        return reader.sendRequest(
+                        "find the leader epoch of " + changelog.partition(),
+                        log -> context.monitor().findLeaderEpoch(changelog.partition(), passedMs))
+                .thenCombine(stated, (epoch, candidates) -> {
+                    changelogEpoch = epoch;
+                    updateEpochs(epochs.outputHash());
+                    boolean isAudited = candidates.stream().anyMatch(candidate -> candidate.changelogEpoch() == epoch);
+                    hasChangelogElection = epoch > 0 && !isAudited;
+                    return !isAudited;
+                })
+                // Without its output index, an aborted transaction can have committed results.
+                .thenAcceptBoth(
+                        tail,
+                        (isUnaudited, transactions) ->
+                                mayHaveOrphans = isUnaudited || transactions.size() > (last == null ? 0 : 1));
+    }
+
+    /** Starts the searches for orphan results that {@code check} needs, after the result of {@link #startAcquisition}. */
+    public void startSearches(
+            LostCommitCheck check, TaskHistory history, List<LostCommitCheck.OutputEnd> exclusiveOutputs) {
+        for (LostCommitCheck.OutputEnd end : exclusiveOutputs) {
+            outputs.getPartition(new TopicPartition(end.topic(), getTask())).observeEnd(end.offset());
+            if (mayHaveOrphans) {
+                check.startSearch(
+                        history,
+                        end,
+                        context.control().getProducerIds(getTask(), history.changelogId),
+                        /* awaitsMarkers= */ hasChangelogElection);
+            }
+        }
+        if (hasChangelogElection && !sharedTopics.isEmpty()) {
+            check.startSharedSearch(
+                    history,
+                    new SharedOrphanSearch.Scope(
+                            writablePartitions.stream()
+                                    .filter(range -> sharedTopics.contains(range.topic()))
+                                    .flatMap(range -> range.listPartitions().stream())
+                                    .toList(),
+                            IntStream.range(0, taskCount)
+                                    .mapToObj(task -> context.control().getProducerIds(task, history.changelogId))
+                                    .toList(),
+                            generation));
+        }
+    }
+
+    /** Returns whether the task may run. Throws {@link LogDamageException} if it has lost results. */
+    public boolean pollAcquisition() {
+        nextRoundMs = Clock.computeNextTickMs(scheduling.getNowMs() + TICK_MS, TICK_MS);
+        return pollRound(WAIT_TIMEOUT_MS);
+    }
+
+    /** Updates {@link #epochsByTopic}, and gives whether all leaders have answered within half of {@link #WAIT_TIMEOUT_MS}. */
+    private CompletableFuture<Boolean> fetchEpochs(long minRequestMs) {
+        Set<PartitionRange> pending = new HashSet<>(writablePartitions);
+        long deadlineMs = scheduling.getNowMs() + WAIT_TIMEOUT_MS / 2;
+        var answers = EvidenceReader.runAll(
+                writablePartitions,
+                range -> reader.waitForAttempt(context.monitor().findLeaderEpochs(range, minRequestMs))
+                        .thenAccept(found -> found.ifPresent(current -> {
+                            epochsByTopic.put(range.topic(), current);
+                            pending.remove(range);
+                        })));
+        return reader.waitUntil(() -> answers.isDone() || scheduling.hasReached(deadlineMs))
+                .thenApply(done -> pending.isEmpty());
+    }
+
+    /** Returns the header for the next commit, or null if it has none. */
+    public @Nullable Header getCommitHeader() {
+        if (header == null && !writablePartitions.isEmpty() && context.hasCheckpoints()) {
+            header = epochs.encodeHeader();
+        }
+        return header;
+    }
+
+    /** Precedes a transaction with results in {@code partitions}, and returns the lowest offset that they may get in each. */
+    public Map<TopicPartition, Long> beginWrites(Set<TopicPartition> partitions) {
+        sealedCount++;
+        Map<TopicPartition, Long> minOffsets = new HashMap<>();
+        partitions.forEach(partition -> minOffsets.put(
+                partition,
+                outputs.getPartition(partition)
+                        .beginWrite(findCurrentEpoch(partition).orElse(0))));
+        sealedPartitions = minOffsets.keySet();
+        return minOffsets;
+    }
+
+    /** Notes the task's transaction, which {@code writer} has just committed. */
+    public void recordCommit(TransactionWriter writer) {
+        confirmedCount = sealedCount;
+        changelogEnd = Math.max(changelogEnd, writer.getLastEndOffset(changelog.partition()));
+        for (TopicPartition partition : sealedPartitions) {
+            if (outputs.getPartition(partition)
+                    .addWrite(writer.getLastLeaderEpoch(partition), writer.getLastEndOffset(partition), changelogEnd)) {
+                nextRoundMs = Long.MIN_VALUE;
+            }
+        }
+        sealedPartitions = Set.of();
+    }
+
+    /**
+     * Advances the rounds of a running task. Throws {@link LogDamageException} if it has lost results.
+     *
+     * @param checkedEpoch the changelog's leader epoch up to which the chain of {@code last} is proved
+     */
+    public void advanceRounds(@Nullable CommitPoint last, int checkedEpoch) {
+        lastCommit = last;
+        changelogEpoch = Math.max(changelogEpoch, checkedEpoch);
+        long nowMs = scheduling.getNowMs();
+        if (round == null && !writablePartitions.isEmpty() && nowMs >= nextRoundMs) {
+            startRound(nextRoundMs == Long.MIN_VALUE ? nowMs : Clock.computeNextTickMs(nowMs + TICK_MS / 2, TICK_MS));
+            nextRoundMs = Clock.computeNextTickMs(nowMs, context.intervalMs());
+        }
+        pollRound(PROGRESS_TIMEOUT_MS);
+    }
+
+    /** Starts a last round for a task that stops, so that its results can expire before it runs again. */
+    public void startFinalRound() {
+        round = null;
+        if (sealedCount == confirmedCount
+                && changelogEnd > Math.max(barrierOffset, checkpointPosition)
+                && getCommitHeader() != null) {
+            startRound(Clock.computeNextTickMs(scheduling.getNowMs() + FINAL_MARKER_DELAY_MS, FINAL_MARKER_DELAY_MS));
+        }
+    }
+
+    /** Returns whether that round has ended. The next owner reports any finding. */
+    public boolean pollFinalRound() {
+        try {
+            return pollRound(WAIT_TIMEOUT_MS);
+        } catch (LogDamageException | LogException e) {
+            return true;
+        }
+    }
+
+    private boolean pollRound(long timeoutMs) {
+        if (round != null && reader.poll(round)) {
+            round = null;
+        } else if (round != null && scheduling.hasReached(reader.getLastProgressMs() + timeoutMs)) {
+            reportDelay(reader.describeWait());
+            round = null;
+        }
+        if (!outputs.getLosses().isEmpty()) {
+            throw outputs.getLosses().get(0).createException(getTask());
+        }
+        return round == null;
+    }
+
+    private void reportDelay(String cause) {
+        LOGGER.warn(
+                "Task {}: its results are not audited yet, which defers truncations. It waits for {}",
+                getTask(),
+                cause);
+        nextRoundMs = Math.min(nextRoundMs, Clock.computeNextTickMs(scheduling.getNowMs(), RETRY_DELAY_MS));
+    }
+
+    private void startRound(long markerDeadlineMs) {
+        reader = new EvidenceReader(changelog.log(), scheduling);
+        var currentEpochs = fetchEpochs(scheduling.getNowMs() - TICK_MS);
+        round = outputs.loadHistory(createHistory(barrierOffset)).thenCompose(loaded -> {
+            TaskHistory history = createHistory(changelogEnd);
+            long rebuildOffset =
+                    lastCommit == null ? 0 : lastCommit.header().rebuildStart().offset();
+            return outputs.auditPartitions(history, markerDeadlineMs).thenCompose(unaudited -> {
+                findBlockedOutput();
+                if (!unaudited.isEmpty()) {
+                    if (outputs.getLosses().isEmpty()) {
+                        reportDelay(
+                                "the leaders of " + unaudited.size() + " partition(s), such as " + unaudited.get(0));
+                    }
+                    return completedFuture(null);
+                }
+                // A transaction in flight can have results below the anchors' high watermarks, or of an earlier epoch.
+                long awaitedCount = sealedCount;
+                return reader.waitUntil(() -> confirmedCount >= awaitedCount && currentEpochs.isDone())
+                        .thenCompose(confirmed -> appendCheckpoint(history))
+                        .thenAccept(isStored -> firstNeededOffset = isStored ? rebuildOffset : firstNeededOffset);
+            });
+        });
+    }
+
+    private TaskHistory createHistory(long endOffset) {
+        return new TaskHistory(
+                reader,
+                changelog.partition(),
+                outputs.getTopicId(changelog.partition().topic()),
+                endOffset);
+    }
+
+    private CompletableFuture<Boolean> appendCheckpoint(TaskHistory history) {
+        if (outputs.hasOlderWrite()) {
+            nextRoundMs = Long.MIN_VALUE;
+            return completedFuture(false);
+        }
+        AuditedEpochs previous = epochs;
+        updateEpochs(hashAuditedEpochs());
+        checkpointPosition = epochs.equals(previous) ? checkpointPosition : -1;
+        if (checkpointPosition == history.endOffset || !context.hasCheckpoints()) {
+            return completedFuture(true);
+        }
+        return reader.waitForAttempt(outputs.appendCheckpoint(changelog.log(), history, epochs))
+                .thenApply(position -> {
+                    position.ifPresent(stored -> {
+                        checkpointPosition = stored;
+                        outputs.recordCheckpoint();
+                    });
+                    return position.isPresent();
+                });
+    }
+
+    private Optional<Integer> findCurrentEpoch(TopicPartition partition) {
+        return Optional.ofNullable(epochsByTopic.get(partition.topic()))
+                .map(current -> current.byPartition().get(partition.partition()));
+    }
+
+    private int hashCurrentEpochs() {
+        return epochsByTopic.values().stream()
+                .mapToInt(PartitionMonitor.Epochs::hash)
+                .sum();
+    }
+
+    /** Replaces the term of each tracked partition with that of its anchor. */
+    private int hashAuditedEpochs() {
+        int hash = hashCurrentEpochs();
+        for (TopicPartition partition : outputs.getPartitions()) {
+            IntUnaryOperator term = epoch ->
+                    AuditedEpochs.hashEpoch(outputs.getTopicId(partition.topic()), partition.partition(), epoch);
+            hash += findCurrentEpoch(partition)
+                    .map(epoch -> term.applyAsInt(
+                                    outputs.getPartition(partition).getAnchor().leaderEpoch())
+                            - term.applyAsInt(epoch))
+                    .orElse(0);
+        }
+        return hash;
+    }
+
+    private void updateEpochs(int outputHash) {
+        epochs = new AuditedEpochs(changelogEpoch, outputHash, generation);
+        header = null;
+    }
+
+    /** One task reports each partition: that with its number modulo the task count, unless it is halted. */
+    private void findBlockedOutput() {
+
+        blockedOutput = outputs.getPartitions().stream()
+                .filter(partition -> partition.partition() % taskCount == getTask()
+                        || context.control()
+                                        .getTask(partition.partition() % taskCount)
+                                        .halt()
+                                != null)
+                .flatMap(partition -> outputs.getPartition(partition).describeBlock().stream())
+                .map(detail -> new Stall(Stall.Cause.OPEN_OUTPUT_TRANSACTION, detail, PartitionAudit.MIN_BLOCK_MS))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the stall of an output's readers, or null. */
+    public @Nullable Stall getBlockedOutput() {
+        return blockedOutput;
+    }
+
+    /** Returns the changelog offset from which the next audit needs the records. */
+    public long getFirstNeededOffset() {
+        return writablePartitions.isEmpty() ? Long.MAX_VALUE : firstNeededOffset;
+    }
+}

@@ -1,0 +1,163 @@
+package dev.attest.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.attest.changelog.Truncator;
+import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
+import dev.attest.log.LogException;
+import dev.attest.log.Topics;
+import dev.attest.runtime.Scheduling;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks the changelog of every task for the {@link Truncator}s of one worker. Any task writes to a managed topic. Its audit
+ * and the repair of its torn transaction need the records and markers there, however long it is down.
+ */
+public final class TruncationAudit implements Truncator.Gate {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TruncationAudit.class);
+    private static final int SCANS_PER_DELAY = 4;
+    private static final long RETRY_DELAY_MS = 1_000;
+
+    private final Log log;
+    private final Topics topics;
+    private final PartitionMonitor monitor;
+    private final long minIntervalMs;
+    private long requestedCount;
+    private long startedCount;
+    private volatile long passedCount;
+
+    // Only the polling thread uses the remaining fields.
+    private long nextScanMs = Long.MIN_VALUE;
+    private long nextWarningMs;
+    private int task;
+    private int taskCount;
+    private @Nullable EvidenceReader reader;
+    private CompletableFuture<Void> scan = completedFuture(null);
+
+    public TruncationAudit(Log log, Topics topics, PartitionMonitor monitor, long truncationDelayMs) {
+        this.log = log;
+        this.topics = topics;
+        this.monitor = monitor;
+        minIntervalMs = truncationDelayMs / SCANS_PER_DELAY;
+    }
+
+    @Override
+    public synchronized long requestScan() {
+        requestedCount = startedCount + 1;
+        return requestedCount;
+    }
+
+    @Override
+    public boolean hasPassed(long ticket) {
+        return passedCount >= ticket;
+    }
+
+    /** Advances a requested scan. It stays at a task until that has repaired and audited its transactions. */
+    public void poll(LogDescription.Topic changelog, Scheduling scheduling) {
+        if (reader == null && pollStart(scheduling.getNowMs())) {
+            reader = new EvidenceReader(log, scheduling);
+            scan = scanTasks(reader, changelog);
+        }
+        try {
+            if (reader != null && reader.poll(scan)) {
+                reader = null;
+                finishScan();
+            } else if (reader != null
+                    && scheduling.hasReached(reader.getLastProgressMs() + TaskAudit.PROGRESS_TIMEOUT_MS)) {
+                throw new LogException(
+                        "waited " + TaskAudit.PROGRESS_TIMEOUT_MS + " ms for " + reader.describeWait(), null);
+            }
+        } catch (LogException e) {
+            LOGGER.warn("The truncation of managed topics waits for task {}: {}", task, e.getMessage());
+            reader = null;
+            nextScanMs = scheduling.getNowMs() + 5 * RETRY_DELAY_MS;
+        }
+    }
+
+    private synchronized boolean pollStart(long nowMs) {
+        boolean isDue = requestedCount > passedCount && nowMs >= nextScanMs;
+        if (isDue) {
+            startedCount = requestedCount;
+            nextScanMs = nowMs + minIntervalMs;
+        }
+        return isDue;
+    }
+
+    private synchronized void finishScan() {
+        passedCount = startedCount;
+    }
+
+    private CompletableFuture<Void> scanTasks(EvidenceReader source, LogDescription.Topic changelog) {
+        long startMs = source.getNowMs();
+        List<CompletableFuture<Long>> initialEnds = IntStream.range(0, changelog.getPartitionCount())
+                .mapToObj(index -> source.findEndOffset(new TopicPartition(topics.getChangelog(), index)))
+                .toList();
+        task = 0;
+        taskCount = changelog.getPartitionCount();
+        nextWarningMs = startMs + 2 * TaskAudit.PROGRESS_TIMEOUT_MS;
+        return source.repeatWhile(() -> {
+            TopicPartition partition = new TopicPartition(topics.getChangelog(), task);
+            return initialEnds
+                    .get(task)
+                    .thenCompose(initialEnd -> source.findEndOffset(partition)
+                            .thenCompose(end -> findBlocker(
+                                    new TaskHistory(source, partition, changelog.id(), end), initialEnd, startMs)))
+                    .thenCompose(blocker -> {
+                        if (blocker.isEmpty()) {
+                            return completedFuture(++task < taskCount);
+                        } else if (source.getNowMs() >= nextWarningMs) {
+                            nextWarningMs = source.getNowMs() + 2 * TaskAudit.PROGRESS_TIMEOUT_MS;
+                            LOGGER.warn("The truncation of managed topics waits for task {}: {}", task, blocker.get());
+                        }
+                        return source.waitUntilMs(source.getNowMs() + RETRY_DELAY_MS)
+                                .thenApply(done -> true);
+                    });
+        });
+    }
+
+    private CompletableFuture<Optional<String>> findBlocker(TaskHistory history, long initialEnd, long startMs) {
+        return history.findCommit(history.endOffset)
+                .thenCompose(commit -> TearCheck.findTear(
+                        history, commit.map(LoggedTransaction::getFirstOffset).orElse(0L), OutputTopics.UNKNOWN))
+                .thenCompose(tear -> tear.isPresent()
+                        ? completedFuture(tear.map(Tear::description))
+                        : history.findCheckpoint()
+                                .thenCompose(checkpoint -> checkpoint.isEmpty()
+                                        ? completedFuture(true)
+                                        : isAudited(history, checkpoint.get(), initialEnd, startMs))
+                                .thenApply(isAudited -> Optional.ofNullable(
+                                        isAudited ? null : "no owner has audited its records there")));
+    }
+
+    private CompletableFuture<Boolean> isAudited(
+            TaskHistory history, AuditCheckpoint checkpoint, long initialEnd, long startMs) {
+        CompletableFuture<Boolean> result = history.readTransactions(checkpoint.position())
+                .thenApply(later -> later.stream()
+                        .filter(transaction -> transaction.getFirstOffset() < initialEnd)
+                        .flatMap(transaction -> transaction.getRanges().keySet().stream())
+                        .noneMatch(partition -> topics.managed().contains(partition.topic())));
+        for (String topic : topics.managed()) {
+            for (AuditCheckpoint.Output output : checkpoint.streamOutputs(topic).toList()) {
+                var range = new PartitionMonitor.PartitionRange(topic, output.topicId(), 0, taskCount);
+                result = result.thenCombine(
+                        history.reader.sendRequest(
+                                "find the leader epochs of " + topic,
+                                unused -> monitor.findLeaderEpochs(range, startMs)),
+                        (isCovered, epochs) -> isCovered
+                                && output.anchors().entrySet().stream()
+                                        .allMatch(anchor -> anchor.getValue().endOffset() == 0
+                                                || anchor.getValue().leaderEpoch()
+                                                        >= epochs.byPartition().getOrDefault(anchor.getKey(), 0)));
+            }
+        }
+        return result;
+    }
+}
