@@ -1,5 +1,7 @@
 package dev.attest.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.log.LeaderChanges;
@@ -10,7 +12,10 @@ import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,8 @@ public final class ChainMonitor implements AutoCloseable {
     private final Changelog changelog;
     private final long intervalMs;
     private final Deque<Long> uncheckedOffsets = new ArrayDeque<>();
+    private final EvidenceReader markerReader;
+    private CompletableFuture<Optional<HangingTransaction>> hanging = completedFuture(Optional.empty());
     private @Nullable Round round;
     private @Nullable Request<Long> endOffset;
     private @Nullable ElectionCheck check;
@@ -36,6 +43,7 @@ public final class ChainMonitor implements AutoCloseable {
     public ChainMonitor(Changelog changelog, long intervalMs) {
         this.changelog = changelog;
         this.intervalMs = intervalMs;
+        markerReader = new EvidenceReader(changelog.log(), changelog.scheduling());
         scheduleRound();
     }
 
@@ -110,6 +118,7 @@ public final class ChainMonitor implements AutoCloseable {
                 check = new ElectionCheck(changelog, last, uncheckedOffsets.getFirst(), endOffset.getResult());
             }
             if (check == null || !check.poll()) {
+                checkLastMarker();
                 return;
             }
             closeCheck();
@@ -117,6 +126,19 @@ public final class ChainMonitor implements AutoCloseable {
         }
         checkedEpoch = Math.max(checkedEpoch, changes.currentEpoch());
         close();
+    }
+
+    /** No reader passes a transaction whose marker the election has lost. */
+    private void checkLastMarker() {
+        if (markerReader.poll(hanging)) {
+            hanging.join().ifPresent(found -> {
+                throw found.createException(changelog.partition());
+            });
+            if (changelog.scheduling().getNowMs() >= nextRoundMs) {
+                scheduleRound();
+                hanging = HangingTransaction.findAtStableOffset(markerReader, changelog.partition(), List.of());
+            }
+        }
     }
 
     private void closeCheck() {

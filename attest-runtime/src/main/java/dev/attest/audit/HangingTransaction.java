@@ -6,6 +6,7 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.control.HaltCause;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.TransactionId;
+import dev.attest.store.FormatVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** A fenced session's transaction that has lost its marker in {@code partition}, so that no coordinator will end it. */
 public record HangingTransaction(TopicPartition partition, long startOffset, TransactionId id) {
-    /** Looks for one at the last stable offset. {@code producerIds} are known to be sessions'. */
+    /** Looks for one at the last stable offset of a changelog. {@code producerIds} are known to be sessions'. */
     public static CompletableFuture<Optional<HangingTransaction>> findAtStableOffset(
             EvidenceReader reader, TopicPartition partition, List<Long> producerIds) {
         return reader.sendRequest(
@@ -25,7 +26,14 @@ public record HangingTransaction(TopicPartition partition, long startOffset, Tra
                         return completedFuture(Optional.empty());
                     }
                     BatchHeader first = page.batches().get(0);
-                    return reader.isSessionProducer(first.producerId(), producerIds)
+                    // Only sessions write commit records, also those that Kafka and the control topic have forgotten.
+                    boolean hasCommitPart = page.decodeRecords(first).stream()
+                            .anyMatch(record -> record.key() == null
+                                    && record.value() != null
+                                    && record.value().length > 1
+                                    && FormatVersion.findByNumber(record.value()[0]) != null);
+                    return reader.isSessionProducer(
+                                    first.producerId(), hasCommitPart ? List.of(first.producerId()) : producerIds)
                             .thenCompose(isSession -> isSession
                                     ? new BatchIndex(reader, partition)
                                             .waitForMarker(first.getTransactionId(), first.baseOffset(), Long.MAX_VALUE)

@@ -37,6 +37,7 @@ public final class LostCommitCheck {
     private final EvidenceReader reader;
     private final @Nullable CommitPoint last;
     private final ControlRecord.Baseline baseline;
+    private final boolean lacksFirstBaseline;
     private final List<CompletableFuture<Optional<LogDamageException>>> searches = new ArrayList<>();
     private final List<WriteReceipt.Append> lostAppends = new ArrayList<>();
     private @Nullable WriteReceipt receipt;
@@ -58,6 +59,8 @@ public final class LostCommitCheck {
         this.changelog = changelog;
         this.last = last;
         CommitHash hash = last == null ? CommitHash.NONE : last.header().hash();
+        lacksFirstBaseline =
+                last == null && (recorded == null || !recorded.commitHash().equals(hash));
         baseline = recorded != null && recorded.commitHash().equals(hash)
                 ? recorded
                 : new ControlRecord.Baseline(
@@ -136,9 +139,19 @@ public final class LostCommitCheck {
      */
     public void startSearch(TaskHistory history, OutputEnd output, List<Long> producerIds, boolean awaitsMarkers) {
         Long startOffset = baseline.outputs().findOffset(output.topicId());
+        // Sessions have written results of this task, but no commit and no baseline shows where they begin.
+
+        if (startOffset == null && lacksFirstBaseline && !producerIds.isEmpty()) {
+            startOffset = 0L;
+        }
         if (startOffset != null && startOffset < output.offset()) {
             TopicPartition partition = new TopicPartition(output.topic(), changelog.partition());
-            searches.add(new OrphanResultSearch(history, last == null ? 0 : last.offset(), partition, producerIds)
+            searches.add(new OrphanResultSearch(
+                            history,
+                            last == null ? 0 : last.offset(),
+                            partition,
+                            producerIds,
+                            /* includesUnlisted= */ !lacksFirstBaseline)
                     .findOrphan(new OffsetRange(startOffset, output.offset()), awaitsMarkers)
                     .thenApply(orphan -> orphan.map(trace -> createException(partition, trace))));
         }

@@ -23,8 +23,15 @@ import org.jspecify.annotations.Nullable;
  * Searches one output partition, to which only this task writes, for an orphan result: one that a session of the
  * application has written in a transaction of which the changelog has neither a commit nor an {@link OutputIndex}. With an
  * index, the {@link TearCheck} decides.
+ *
+ * @param includesUnlisted whether sessions beyond {@code producerIds} count. They can be from before a reset
  */
-record OrphanResultSearch(TaskHistory history, long commitOffset, TopicPartition output, List<Long> producerIds) {
+record OrphanResultSearch(
+        TaskHistory history,
+        long commitOffset,
+        TopicPartition output,
+        List<Long> producerIds,
+        boolean includesUnlisted) {
     /** Gives a committed orphan in {@code range} or, if {@code awaitsMarkers}, one that will get no marker. */
     CompletableFuture<Optional<Trace>> findOrphan(OffsetRange range, boolean awaitsMarkers) {
         Map<TransactionId, LoggedTransaction> logged = new HashMap<>();
@@ -40,6 +47,7 @@ record OrphanResultSearch(TaskHistory history, long commitOffset, TopicPartition
                                             && !history.batches
                                                     .getTrace(first.getTransactionId(), commitOffset)
                                                     .isAborted()))
+                            && (includesUnlisted || producerIds.contains(first.producerId()))
                             && !explainsTrace(logged.get(first.getTransactionId()), trace)) {
                         candidatesByProducerId.putIfAbsent(first.producerId(), first);
                     }

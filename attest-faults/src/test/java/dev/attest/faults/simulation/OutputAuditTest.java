@@ -330,6 +330,39 @@ class OutputAuditTest extends LoadedFleetTestBase {
         assertThat(getOutput().readCommitted(outputEnd)).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostMarkerInTheChangelogHaltsTheTask(boolean isSessionForgotten) {
+        startIdleWorker();
+        setWorkerEnabled(!isSessionForgotten);
+
+        getChangelog().loseLastMarker();
+        if (isSessionForgotten) {
+            environment.cluster().forgetTransactionalIds();
+            deleteControlRecord("producers/0");
+        }
+        setWorkerEnabled(true);
+        runFor(2 * ROUND_DURATION_MS);
+
+        assertThat(readLastHaltReason()).contains(getChangelog().getName() + " has lost the marker");
+    }
+
+    @Test
+    void resultsShowTheLossOfEveryCommitWithoutABaseline() {
+        startIdleWorker();
+        setWorkerEnabled(false);
+
+        getChangelog().truncateTo(0);
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        environment.cluster().getGroupOffsets().clear();
+        deleteControlRecord("baseline/0/0");
+        setWorkerEnabled(true);
+        runFor(20_000);
+
+        assertThat(readLastHaltReason())
+                .contains("whose results are in " + getOutput().getName());
+    }
+
     private long measureAcquisitionMs() {
         fleet.crashAll(false);
         assertThat(scheduler.runUntil(() -> fleet.countCopies(0, PhaseName.ACQUIRING) > 0, 60_000))
@@ -374,13 +407,14 @@ class OutputAuditTest extends LoadedFleetTestBase {
     }
 
     private void clearHalt() {
+        deleteControlRecord("halt/0");
+    }
+
+    private void deleteControlRecord(String key) {
         environment
                 .cluster()
                 .append(new ProducerRecord<>(
-                        environment.getTopics().getControl().topic(),
-                        0,
-                        "halt/0".getBytes(StandardCharsets.UTF_8),
-                        null));
+                        environment.getTopics().getControl().topic(), 0, key.getBytes(StandardCharsets.UTF_8), null));
         runFor(20_000);
     }
 
