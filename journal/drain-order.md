@@ -13,3 +13,5 @@
 **Tests.** `StageDrainOrderTest`, and `StageOrderEdgeCaseTest` for the open case.
 
 **Open.** A source also stops at an `UNTIMED` record that its processor would discard, and the earlier records behind that one are overtaken. Restarting the rounds whenever an earlier record follows would make the drain of any unordered topic time out.
+
+**Later.** [Logical time](stage-migration.md#removing-a-stage) has replaced this mechanism, and closed its open cases.

@@ -13,3 +13,5 @@
 **Open.** The drain still times out if every round admits a record with the same timestamp. Stopping such sources at an offset would let a record miss a table row of its own timestamp. Each distinct lag also takes a round of about 200 ms, so dozens of them can exceed the timeout.
 
 **Later.** After the barrier's read-back and the end of feature level 2, `sourcesWithManyDistinctLagsStopInOrderBeforeTheTimeout` reached the timeout. Which change added the time was not determined. Two delayed rounds instead of three free a second of the 15.
+
+**Replaced.** [Logical time](stage-migration.md#removing-a-stage) has replaced this mechanism, and closed its open cases.

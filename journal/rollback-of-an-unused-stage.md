@@ -9,3 +9,5 @@
 **Considered, not implemented.** Raising the offset of each stage with an empty buffer also changes what every barrier waits for. Reading the topic from the processed offset would miss buffered records that retention has deleted, and the rollback would then lose them.
 
 **Tests.** `UnusedStageRollbackTest`.
+
+**Later.** [Logical time](stage-migration.md#removing-a-stage) has replaced this mechanism, and closed its open cases.

@@ -28,7 +28,34 @@ public record Application(
         boolean allowsDryRuns,
         @Nullable PartitionCheckBinding<?> partitionCheck,
         List<QuerySpec<?, ?>> queries,
-        @Nullable Duration maxIdleDelay) {
+        @Nullable Duration maxIdleDelay,
+        EventTimeSpec eventTime) {
+
+    /** Describes an application with the {@linkplain EventTimeSpec#DEFAULT default} order. */
+    public Application(
+            List<InputBinding<?, ?>> inputs,
+            List<OutputBinding> outputs,
+            List<StoreSpec> stores,
+            List<TimerBinding<?>> timers,
+            List<WindowBinding<?, ?>> windows,
+            @Nullable String deadLetterTopic,
+            boolean allowsDryRuns,
+            @Nullable PartitionCheckBinding<?> partitionCheck,
+            List<QuerySpec<?, ?>> queries,
+            @Nullable Duration maxIdleDelay) {
+        this(
+                inputs,
+                outputs,
+                stores,
+                timers,
+                windows,
+                deadLetterTopic,
+                allowsDryRuns,
+                partitionCheck,
+                queries,
+                maxIdleDelay,
+                EventTimeSpec.DEFAULT);
+    }
 
     /** Describes an application without a {@link PartitionCheck} or queries. */
     public Application(
@@ -39,7 +66,18 @@ public record Application(
             List<WindowBinding<?, ?>> windows,
             @Nullable String deadLetterTopic,
             boolean allowsDryRuns) {
-        this(inputs, outputs, stores, timers, windows, deadLetterTopic, allowsDryRuns, null, List.of(), null);
+        this(
+                inputs,
+                outputs,
+                stores,
+                timers,
+                windows,
+                deadLetterTopic,
+                allowsDryRuns,
+                null,
+                List.of(),
+                null,
+                EventTimeSpec.DEFAULT);
     }
 
     /** Describes an application without dry runs. */
@@ -78,8 +116,16 @@ public record Application(
     /** Timers and the factory of their handlers. */
     public record TimerBinding<K>(TimerSpec<K> spec, Function<TaskContext, TimerHandler<K>> factory) {}
 
-    /** Windows and the factory of their handlers. */
-    public record WindowBinding<K, V>(WindowSpec<K, V> spec, Function<TaskContext, WindowHandler<K, V>> factory) {}
+    /** Windows and the factories of their handlers. */
+    public record WindowBinding<K, V>(
+            WindowSpec<K, V> spec,
+            Function<TaskContext, WindowHandler<K, V>> factory,
+            @Nullable Function<TaskContext, LateRecordHandler<K>> lateFactory) {
+        /** Describes windows without a late-record handler. */
+        public WindowBinding(WindowSpec<K, V> spec, Function<TaskContext, WindowHandler<K, V>> factory) {
+            this(spec, factory, null);
+        }
+    }
 
     /** The arguments of {@link ApplicationBuilder#checkPartitioning}. */
     public record PartitionCheckBinding<K>(
@@ -91,5 +137,34 @@ public record Application(
     /** Starts an empty description. */
     public static ApplicationBuilder builder() {
         return new ApplicationBuilder();
+    }
+
+    /** Returns whether {@code input} is a repartition stage, which means that its topic is also an output. */
+    public boolean isStage(InputBinding<?, ?> input) {
+        return outputs.stream()
+                .anyMatch(output -> output.topic().isManaged() == input.topic().isManaged()
+                        && output.topic().name().equals(input.topic().name()));
+    }
+
+    /** Returns whether the application has repartition stages, and runs its calls in the order of their logical time. */
+    public boolean hasOrderedStages() {
+        List<InputMode> stageModes =
+                inputs.stream().filter(this::isStage).map(InputBinding::mode).toList();
+        return !stageModes.isEmpty()
+                && stageModes.size() < inputs.size()
+                && !stageModes.contains(InputMode.PRIORITY)
+                && !stageModes.contains(InputMode.HELD)
+                && dependsOnTime();
+    }
+
+    private boolean dependsOnTime() {
+        return !timers.isEmpty()
+                || !windows.isEmpty()
+                || eventTime.maxDelay() != null
+                || !eventTime.feedbackDelays().isEmpty()
+                || stores.stream()
+                        .anyMatch(store -> !(store instanceof KeyValueSpec<?, ?> spec) || spec.timeToLive() != null)
+                || inputs.stream()
+                        .anyMatch(input -> input.mode() == InputMode.MERGED && input.findMaterializedStore() != null);
     }
 }

@@ -2,10 +2,15 @@ package dev.attest.api;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,18 +25,21 @@ public final class ApplicationBuilder {
     private final List<Application.WindowBinding<?, ?>> windows = new ArrayList<>();
     private final List<QuerySpec<?, ?>> queries = new ArrayList<>();
     private final Set<String> declarations = new HashSet<>();
+    private final Map<Topic<?, ?>, List<Resource>> inputUses = new HashMap<>();
+    private final Map<String, List<Resource>> handlerUses = new HashMap<>();
+    private final Map<Topic<?, ?>, Duration> feedbackDelays = new HashMap<>();
+    private @Nullable Supplier<List<Resource>> lastCallerUses;
     private @Nullable String deadLetterTopic;
-    private @Nullable String inputWithoutMode;
     private Application.@Nullable PartitionCheckBinding<?> partitionCheck;
     private @Nullable Duration maxIdleDelay;
-    private boolean hasRepartition;
+    private @Nullable Duration maxDelay;
+    private boolean requiresDeterminism;
     private boolean allowsDryRuns;
 
     ApplicationBuilder() {}
 
     /** Adds a {@linkplain InputMode#MERGED merged} input. A new input is read from its oldest record. */
     public <K, V> ApplicationBuilder addInput(Topic<K, V> topic, Function<TaskContext, Processor<K, V>> factory) {
-        inputWithoutMode = topic.name();
         return addInput(topic, InputMode.MERGED, factory);
     }
 
@@ -40,6 +48,7 @@ public final class ApplicationBuilder {
             Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {
         addDeclaration("input", topic);
         inputs.add(new Application.InputBinding<>(topic, mode, factory));
+        lastCallerUses = () -> inputUses.computeIfAbsent(topic, absent -> new ArrayList<>());
         return this;
     }
 
@@ -64,12 +73,59 @@ public final class ApplicationBuilder {
 
     /**
      * Adds a repartition stage: {@code topic}, normally a {@linkplain Topic#managed managed} one, is both an output and
-     * an input. A record that is emitted to it reaches, after its commit, the task that its key hashes to. If the
-     * application also has windows or timers, its other inputs must state their {@link InputMode}.
+     * an input. A record that is emitted to it reaches, after its commit, the task that its key hashes to.
      */
     public <K, V> ApplicationBuilder addRepartition(Topic<K, V> topic, Function<TaskContext, Processor<K, V>> factory) {
-        hasRepartition = true;
         return addOutput(topic).addInput(topic, InputMode.MERGED, factory);
+    }
+
+    /**
+     * Adds a repartition stage that may close a cycle: its processor can write to it, directly or through other stages, or
+     * share a store with a caller that does. In an application with such a stage, every caller must {@linkplain #uses declare}
+     * its stores and stages.
+     *
+     * @param delay the stream time from a call to the processing of the records that it emits to {@code topic}. With zero,
+     *     they follow all other calls of that time, which takes several commit intervals for each distinct timestamp
+     */
+    public <K, V> ApplicationBuilder addFeedback(
+            Topic<K, V> topic, Duration delay, Function<TaskContext, Processor<K, V>> factory) {
+        Arguments.checkDuration("delay", delay, 0);
+        feedbackDelays.put(topic, delay);
+        return addRepartition(topic, factory);
+    }
+
+    /**
+     * Declares the stores and stages that the input, stage, timers or windows added last use without looking them up in their
+     * factory. With ordered stages, the use of any further one then halts the task.
+     */
+    public ApplicationBuilder uses(Resource... resources) {
+        if (lastCallerUses == null) {
+            throw new IllegalStateException("uses() must follow the addition of an input, a stage, timers or windows");
+        }
+        lastCallerUses.get().addAll(List.of(resources));
+        return this;
+    }
+
+    /**
+     * Orders the repartition stages, and makes them wait for an idle partition until the brokers' clock is {@code maxDelay}
+     * past a record's time. The default is zero. Results depend only on the input if no record arrives later than that.
+     *
+     * @param maxDelay the longest time from a record's timestamp to its arrival in an input
+     */
+    public ApplicationBuilder setMaxDelay(Duration maxDelay) {
+        Arguments.checkDuration("maxDelay", maxDelay, requiresDeterminism ? 1 : 0);
+        this.maxDelay = maxDelay;
+        return this;
+    }
+
+    /**
+     * Like {@link #setMaxDelay}, but a task halts at a record whose late arrival would change its order. {@code maxDelay} must
+     * be positive, no input may be {@code PRIORITY} or {@code HELD}, and every caller must {@linkplain #uses declare} its
+     * stores and stages.
+     */
+    public ApplicationBuilder requireDeterminism(Duration maxDelay) {
+        requiresDeterminism = true;
+        return setMaxDelay(maxDelay);
     }
 
     /** Adds a key-value store. */
@@ -88,7 +144,7 @@ public final class ApplicationBuilder {
 
     /** Adds timers, and the handler that they call. */
     public <K> ApplicationBuilder addTimers(TimerSpec<K> spec, Function<TaskContext, TimerHandler<K>> factory) {
-        addDeclaration(spec);
+        addHandlerDeclaration(spec);
         timers.add(new Application.TimerBinding<>(spec, factory));
         return this;
     }
@@ -96,8 +152,18 @@ public final class ApplicationBuilder {
     /** Adds windows, and the handler that receives each one when it closes. */
     public <K, V> ApplicationBuilder addWindows(
             WindowSpec<K, V> spec, Function<TaskContext, WindowHandler<K, V>> factory) {
-        addDeclaration(spec);
-        windows.add(new Application.WindowBinding<>(spec, factory));
+        addHandlerDeclaration(spec);
+        windows.add(new Application.WindowBinding<>(spec, factory, null));
+        return this;
+    }
+
+    /** Adds windows, their handler, and the handler of the records that arrive after a window has closed. */
+    public <K, V> ApplicationBuilder addWindows(
+            WindowSpec<K, V> spec,
+            Function<TaskContext, WindowHandler<K, V>> factory,
+            Function<TaskContext, LateRecordHandler<K>> lateFactory) {
+        addHandlerDeclaration(spec);
+        windows.add(new Application.WindowBinding<>(spec, factory, lateFactory));
         return this;
     }
 
@@ -183,11 +249,9 @@ public final class ApplicationBuilder {
         if (declarations.contains("input " + deadLetterTopic)) {
             throw new IllegalArgumentException("dead-letter topic " + deadLetterTopic + " must not be an input");
         }
-        if (hasRepartition && inputWithoutMode != null && !(windows.isEmpty() && timers.isEmpty())) {
-            throw new IllegalArgumentException(
-                    "input " + inputWithoutMode + " needs an explicit InputMode: unless it is"
-                            + " UNTIMED, it can close windows and fire timers before the repartitioned records arrive");
-        }
+        Stream.concat(inputUses.values().stream(), handlerUses.values().stream())
+                .flatMap(List::stream)
+                .forEach(this::checkDeclared);
         if (maxIdleDelay != null && timers.isEmpty() && windows.isEmpty()) {
             throw new IllegalArgumentException("advanceTimeWhenIdle() needs an application with timers or windows");
         }
@@ -195,7 +259,7 @@ public final class ApplicationBuilder {
             throw new IllegalArgumentException(
                     "store " + partitionCheck.store().name() + " of the partition check is not declared");
         }
-        return new Application(
+        Application application = new Application(
                 List.copyOf(inputs),
                 List.copyOf(outputs),
                 List.copyOf(stores),
@@ -205,7 +269,49 @@ public final class ApplicationBuilder {
                 allowsDryRuns,
                 partitionCheck,
                 List.copyOf(queries),
-                maxIdleDelay);
+                maxIdleDelay,
+                new EventTimeSpec(
+                        copyUses(inputUses),
+                        copyUses(handlerUses),
+                        Map.copyOf(feedbackDelays),
+                        maxDelay,
+                        requiresDeterminism));
+        checkOrder(application);
+        return application;
+    }
+
+    private void checkOrder(Application application) {
+        for (Application.InputBinding<?, ?> input : inputs) {
+            if (requiresDeterminism && (input.mode() == InputMode.PRIORITY || input.mode() == InputMode.HELD)) {
+                throw new IllegalArgumentException(
+                        "requireDeterminism() refuses input " + input.topic().name() + ", because the order of mode "
+                                + input.mode() + " depends on when records arrive");
+            }
+        }
+        if ((maxDelay != null || !feedbackDelays.isEmpty()) && !application.hasOrderedStages()) {
+            throw new IllegalArgumentException(
+                    "setMaxDelay(), requireDeterminism() and addFeedback() need an application with"
+                            + " a source and a repartition stage, and without a PRIORITY or HELD stage");
+        }
+    }
+
+    private void checkDeclared(Resource resource) {
+        String declaration = resource instanceof StoreSpec store
+                ? "store " + store.name()
+                : describe("output", (Topic<?, ?>) resource);
+        if (!declarations.contains(declaration)) {
+            throw new IllegalArgumentException("uses() names " + declaration + ", which is not declared");
+        }
+    }
+
+    private static <T> Map<T, List<Resource>> copyUses(Map<T, List<Resource>> uses) {
+        return uses.entrySet().stream()
+                .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, entry -> List.copyOf(entry.getValue())));
+    }
+
+    private void addHandlerDeclaration(StoreSpec spec) {
+        addDeclaration(spec);
+        lastCallerUses = () -> handlerUses.computeIfAbsent(spec.name(), absent -> new ArrayList<>());
     }
 
     private void addDeclaration(String role, Topic<?, ?> topic) {

@@ -17,6 +17,9 @@ public interface CommittedState {
     /** Returns the stream time of the commit, by which entries are expired. The stores of a repartition stage can be behind it. */
     long getStreamTimeMs();
 
+    /** Returns the number of the task's {@linkplain LateRecord late records} so far. */
+    long getLateRecordCount();
+
     /** Returns the committed entries of a key-value store. */
     <K, V> ReadOnlyKeyValueStore<K, V> getKeyValueStore(KeyValueSpec<K, V> spec);
 

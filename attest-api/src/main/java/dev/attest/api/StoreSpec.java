@@ -6,7 +6,7 @@ package dev.attest.api;
  * <p>A new store starts empty. A task refuses to run on state that has a store which the application no longer declares,
  * or declares as another kind.
  */
-public sealed interface StoreSpec permits KeyValueSpec, WindowedSetSpec, TimerSpec, WindowSpec {
+public sealed interface StoreSpec extends Resource permits KeyValueSpec, WindowedSetSpec, TimerSpec, WindowSpec {
     /** Returns the name, which is unique within the application. */
     String name();
 }

@@ -8,7 +8,7 @@ import org.apache.kafka.common.serialization.Serde;
  *
  * @param isManaged whether the application creates the topic itself, as {@code <application-id>-<name>}
  */
-public record Topic<K, V>(String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged) {
+public record Topic<K, V>(String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged) implements Resource {
     public Topic {
         Arguments.checkName("topic", name);
     }

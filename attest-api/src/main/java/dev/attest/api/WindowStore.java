@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** One task's open windows, with one value for each key and window. */
 public interface WindowStore<K, V> {
     /**
-     * Applies {@code updater} to the value of each open window that contains {@code timestampMs}.
+     * Applies {@code updater} to the value of each open window that contains {@code timestampMs}. An update that
+     * misses a window is counted, and passed to the {@link LateRecordHandler}.
      *
      * @param initialValue supplies the updater's argument for a window that has no value yet
      * @return false if the record is late: all its windows have closed, and nothing was updated

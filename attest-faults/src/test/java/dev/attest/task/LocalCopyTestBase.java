@@ -112,7 +112,7 @@ abstract class LocalCopyTestBase {
                 new WorkerListener() {},
                 PeerNetwork.DISABLED,
                 new TransferService(PeerNetwork.DISABLED, TransferSettings.DEFAULT, scheduler),
-                new SharedQueries(log, program.getTopics(), monitor, scheduler),
+                new SharedQueries(log, program.getTopics(), monitor, scheduler, settings),
                 partitionMonitor,
                 new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()));
     }

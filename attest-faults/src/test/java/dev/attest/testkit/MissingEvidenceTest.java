@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.CommittedState;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.KeyValueSpec;
@@ -29,9 +30,11 @@ import dev.attest.testkit.simulation.SimulatedDisk;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -41,6 +44,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that a worker cannot distinguish from normal operation. This package gives access to {@link DriverWorker}. */
 class MissingEvidenceTest {
@@ -129,19 +133,17 @@ class MissingEvidenceTest {
 
         appendRecord(TIMED, 0, "early", 0);
         appendRecord(TIMED, 0, "late", 10 * MINUTE_MS);
-        scheduler.runFor(15_000);
+        scheduler.runFor(10 * MINUTE_MS + 15_000);
 
         assertThat(readResults()).containsExactly("first", "early", "timer", "late");
     }
 
     @Test
-    @KnownBug("order of the timer")
     void timerOfLevel2WaitsForTheStageOfATimedSource() {
         assertTimerOfLevel2Waits("timer-timed-source", createBuilder(), InputMode.MERGED, ADDED);
     }
 
     @Test
-    @KnownBug("order of the timer")
     void timerOfLevel2WaitsForASecondStage() {
         Topic<String, String> firstStage = Topic.of("first-stage", Serdes.String(), Serdes.String());
         cluster.createTopic(firstStage.name(), TASK_COUNT, 1 << 20);
@@ -166,7 +168,7 @@ class MissingEvidenceTest {
             appendRecord(INPUT, partition, "early", 0);
             appendRecord(INPUT, partition, "late", 10 * MINUTE_MS);
         }
-        scheduler.runFor(15_000);
+        scheduler.runFor(10 * MINUTE_MS + 15_000);
 
         worker.throwNextHalt();
         assertThat(readResults())
@@ -195,7 +197,6 @@ class MissingEvidenceTest {
     }
 
     @Test
-    @KnownBug("entry whose renewal waits in the stage")
     void queryFindsARenewedEntryThatAStageWroteBelowLevel3() {
         loadLevel1Fixture("stage-entry");
         assertQueryFindsRenewedEntry(/* hasEntry= */ true);
@@ -252,7 +253,6 @@ class MissingEvidenceTest {
     }
 
     @Test
-    @KnownBug("counts of the backlog's windows")
     void untimedOutlierThatUsesAStoreMakesNoRecordOfABacklogLate() {
         assertThat(countRecordsAroundOutlier(driver -> {}))
                 .hasSize(3)
@@ -260,8 +260,33 @@ class MissingEvidenceTest {
                 .containsExactly("20", "20", "20");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void successorsOfAnOutlierInASharedOperatorAreLateInEverySchedule(boolean isBacklog) {
+        TestDriver driver =
+                sendRecordsAroundOutlier(/* sharesStore= */ true, isBacklog ? unused -> {} : TestDriver::processInput);
+
+        var results = driver.readOutput(OUTPUT).stream()
+                .collect(Collectors.partitioningBy(
+                        record -> record.requireValue().equals("late")));
+        assertThat(results.get(false)).map(InputRecord::getValue).containsExactly("16", "10", "10", "6");
+        assertThat(results.get(true))
+                .map(InputRecord::getTimestampMs)
+                .isEqualTo(IntStream.range(6, 36)
+                        .mapToObj(second -> second * 1_000L + 100)
+                        .toList());
+        assertThat(driver.readCommitted(0, CommittedState::getLateRecordCount)).isEqualTo(30);
+    }
+
     /** The outlier does not reach the stage, so it closes no window. */
     private static List<String> countRecordsAroundOutlier(Consumer<TestDriver> afterEachSecond) {
+        return sendRecordsAroundOutlier(/* sharesStore= */ false, afterEachSecond).readOutput(OUTPUT).stream()
+                .map(InputRecord::requireValue)
+                .toList();
+    }
+
+    /** With {@code sharesStore}, each record arrives at the time of its timestamp. */
+    private static TestDriver sendRecordsAroundOutlier(boolean sharesStore, Consumer<TestDriver> afterEachSecond) {
         var outliers = KeyValueSpec.of("outliers", Serdes.String(), Serdes.String());
         var windows = WindowSpec.tumbling(
                 "counts", Serdes.String(), Serdes.Long(), Duration.ofSeconds(10), Duration.ofSeconds(5));
@@ -269,6 +294,7 @@ class MissingEvidenceTest {
         TestDriver driver = new TestDriver(createBuilder()
                 .addStore(outliers)
                 .addInput(ADDED, InputMode.UNTIMED, Processors.forward(stage))
+                .uses(sharesStore ? outliers : stage)
                 .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
                     if (record.requireValue().equals("outlier")) {
                         task.getKeyValueStore(outliers).put(record.requireKey(), record.getValue());
@@ -282,9 +308,13 @@ class MissingEvidenceTest {
                                 .update("key", record.getTimestampMs(), () -> 0L, count -> count + 1))
                 .addWindows(
                         windows,
-                        task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()))
+                        task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()),
+                        task -> late -> task.getOutput(OUTPUT).emit(late.key(), "late"))
                 .build());
         for (int second = 0; second < 36; second++) {
+            if (sharesStore) {
+                driver.setWallClock(Instant.ofEpochSecond(second + 1));
+            }
             if (second == 6) {
                 driver.send(INPUT, "key", "outlier", 2 * MINUTE_MS);
             }
@@ -292,7 +322,8 @@ class MissingEvidenceTest {
             driver.send(ADDED, "key", "valid", second * 1_000L + 200);
             afterEachSecond.accept(driver);
         }
-        return driver.readOutput(OUTPUT).stream().map(InputRecord::requireValue).toList();
+        driver.setWallClock(TestDriver.START_TIME);
+        return driver;
     }
 
     @Test

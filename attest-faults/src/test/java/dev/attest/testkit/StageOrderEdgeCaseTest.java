@@ -11,15 +11,18 @@ import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of records during the rollback of a stage, and of equal timestamps in a table with two inputs. */
 class StageOrderEdgeCaseTest {
@@ -32,33 +35,35 @@ class StageOrderEdgeCaseTest {
     private final List<String> results = new ArrayList<>();
     private final List<SimulatedDisk> disks = List.of(new SimulatedDisk(0), new SimulatedDisk(1));
 
-    @Test
-    void rollbackKeepsTheOrderOfTwoOpenTransactions() {
-        rollBackDuringTransactions(1_000);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollbackKeepsTheOrderOfTwoOpenTransactions(boolean hasWaitingRecord) {
+        rollBackDuringTransactions(1_000, hasWaitingRecord);
 
         assertThat(results).containsExactly("first", "second");
     }
 
-    @Test
-    @KnownBug("order behind the outlier")
-    void rollbackKeepsTheOrderBehindAFilteredOutlier() {
-        rollBackDuringTransactions(90_000);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollbackKeepsTheOrderBehindAFilteredOutlier(boolean hasWaitingRecord) {
+        rollBackDuringTransactions(90_000, hasWaitingRecord);
 
         assertThat(results).hasSize(2).as("order behind the outlier").containsExactly("first", "second");
     }
 
     @Test
-    @KnownBug("row of the earlier input")
     void sourceBetweenTwoInputsOfATableSeesOnlyTheEarlierOneOnATie() {
         var table = KeyValueSpec.of("table", Serdes.String(), Serdes.String());
+        var output = createTopic("output");
         ApplicationProgram program = createProgram(createFilter()
+                .addOutput(output)
                 .addStore(table)
                 .addInput(createTopic("earlier"), InputMode.MERGED, Processors.materialize(table))
                 .addInput(
                         createTopic("events"),
                         InputMode.MERGED,
-                        task -> record -> results.add(
-                                String.valueOf(task.getKeyValueStore(table).get("key"))))
+                        task -> record -> task.getOutput(output)
+                                .emit("key", task.getKeyValueStore(table).get("key")))
                 .addInput(createTopic("later"), InputMode.MERGED, Processors.materialize(table)));
         cluster.createTopics(program.getTopics(), 2, 1 << 20);
         for (String topic : List.of("earlier", "events", "later")) {
@@ -66,11 +71,15 @@ class StageOrderEdgeCaseTest {
         }
         startWorker(program, 0);
 
-        assertThat(results).hasSize(1).as("row of the earlier input").containsExactly("earlier");
+        assertThat(Stream.of(0, 1)
+                        .flatMap(index ->
+                                cluster.getPartition(new TopicPartition("output", index)).readCommitted(0).stream())
+                        .map(record -> new String(record.value(), UTF_8)))
+                .as("row of the earlier input")
+                .containsExactly("earlier");
     }
 
     @Test
-    @KnownBug("results after the rollback")
     void rollbackCompletesUnderContinuousLoadWithConstantTimestamps() {
         int recordCount = rollBackWithConstantTimestamps();
 
@@ -119,22 +128,30 @@ class StageOrderEdgeCaseTest {
         return lastWorker;
     }
 
-    private void rollBackDuringTransactions(long filteredTimestampMs) {
+    /** The drain waits for an open transaction only if the stage {@code hasWaitingRecord}. */
+    private void rollBackDuringTransactions(long filteredTimestampMs, boolean hasWaitingRecord) {
         DriverWorker lastWorker =
                 startRollback(createProgram(createFilter().addRepartition(UNUSED, task -> record -> {})));
         var openAtStop = cluster.beginTransaction();
         openAtStop.append(createRecord("input", 1, "second", 20_000));
+        if (hasWaitingRecord) {
+            cluster.append(createRecord("input", 0, "waiting", 1));
+            scheduler.runFor(500);
+        }
         var termination = lastWorker.requestStop();
         scheduler.runFor(10);
-        // This record wakes a task, which starts the first round of the drain.
+
         cluster.append(createRecord("input", 0, "filtered", 1));
         scheduler.runFor(1_000);
         var openedLater = cluster.beginTransaction();
         openedLater.append(createRecord("input", 0, "filtered", filteredTimestampMs));
         openedLater.append(createRecord("input", 0, "first", 5_000));
+        assertThat(termination.isDone()).isEqualTo(!hasWaitingRecord);
         openAtStop.commit();
         scheduler.runFor(3_000);
-        assertThat(termination).isNotDone();
+        if (hasWaitingRecord) {
+            assertThat(results.remove(0)).isEqualTo("waiting");
+        }
         openedLater.commit();
         scheduler.runFor(60_000);
         assertThat(termination).isCompleted();

@@ -10,7 +10,6 @@ import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.faults.KnownBug;
 import dev.attest.log.Topics;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Scheduler;
@@ -36,7 +35,6 @@ class UnusedStageRollbackTest {
     private final SimulatedDisk disk = new SimulatedDisk(0);
 
     @Test
-    @KnownBug("running tasks after the rollback")
     void rollbackNeedsNoDrain() {
         DriverWorker worker = rollBackUnderLoad();
 

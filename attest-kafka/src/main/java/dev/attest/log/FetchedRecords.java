@@ -209,6 +209,25 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
         return getArray()[getHeadersStart(index)] != 0;
     }
 
+    /** Returns the value of the last header with {@code key} as a range of {@link #getArray}, or null if it has none. */
+    public @Nullable ByteBuffer findLastHeader(int index, byte[] key) {
+        byte[] content = getArray();
+        ByteBuffer headers = ByteBuffer.wrap(content).position(getHeadersStart(index));
+        int valueLength = NULL_LENGTH;
+        int valueEnd = 0;
+        for (int count = ByteUtils.readVarint(headers); count > 0; count--) {
+            int keyLength = Builder.skipField(headers);
+            boolean isMatch =
+                    Arrays.equals(content, headers.position() - keyLength, headers.position(), key, 0, key.length);
+            int length = Builder.skipField(headers);
+            if (isMatch) {
+                valueLength = length;
+                valueEnd = headers.position();
+            }
+        }
+        return valueLength == NULL_LENGTH ? null : headers.limit(valueEnd).position(valueEnd - valueLength);
+    }
+
     /** Returns a new, mutable copy. */
     public Headers readHeaders(int index) {
         return hasHeaders(index)

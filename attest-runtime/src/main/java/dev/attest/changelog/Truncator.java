@@ -91,7 +91,7 @@ public final class Truncator {
         for (String topic : topics.managed()) {
             all.add(new Truncator(
                     new TopicPartition(topic, partition),
-                    header -> StageOffsets.getProcessedOffset(header.progress(), topic, Integer.MAX_VALUE) - 1,
+                    header -> StageOffsets.getProcessedOffset(header.progress(), topic) - 1,
                     delayMs,
                     LongUnaryOperator.identity(),
                     topics));

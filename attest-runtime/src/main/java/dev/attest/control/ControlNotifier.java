@@ -69,7 +69,11 @@ public final class ControlNotifier implements AutoCloseable {
                     : new TailReader(log, selectPartition(worker, nextCount), scheduling, control::expediteReads);
         }
         if (reader != null) {
-            reader.read(record -> control.expediteReads());
+            reader.read(record -> {
+                if (record.key() == null) {
+                    control.expediteReads();
+                }
+            });
         }
         // The intervals differ, so that the polls of all workers do not coincide.
         int jitterMs = Math.floorMod(worker.directoryId().hashCode(), MIN_POLL_INTERVAL_MS / 2);

@@ -16,8 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps a repartition stage in the agreed definition while its topic has unread records, or a task can still write it. */
 public final class StageRemovalCheck implements AutoCloseable {
     static final String ADVICE =
-            "Pause the producers of the input topics, start one worker of the version that has the stage, stop it with"
-                    + " SIGTERM once it has caught up, and resume the producers after its exit;"
+            "Start one worker of the version that has the stage, and stop it with SIGTERM once it has caught up;"
                     + " or delete the stage's topic to give up those records, including those that tasks have buffered,"
                     + " which the consumer group's lag omits";
 

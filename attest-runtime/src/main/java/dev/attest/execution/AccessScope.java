@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.program.EventTimeState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,11 +8,18 @@ import org.jspecify.annotations.Nullable;
  * locks, so even a read from another thread can change what the task commits.
  */
 final class AccessScope {
+    /** Learns of each lookup and each use of a store or an output. The arguments are nodes of {@link EventTimeState}. */
+    interface UseListener {
+        /** {@code factoryNode} names the caller whose factory is running, if any. */
+        void onUse(@Nullable String factoryNode, String usedNode);
+    }
+
     /** Not volatile: whichever value another thread reads, it is never that thread. */
     private @Nullable Thread owner;
 
     private final CallRevocation revocation = new CallRevocation();
-    private @Nullable Runnable useListener;
+    private @Nullable UseListener useListener;
+    private @Nullable String factoryNode;
     private long callIndex;
     private volatile boolean isOverdue;
 
@@ -65,27 +73,25 @@ final class AccessScope {
         }
     }
 
-    void setUseListener(@Nullable Runnable listener) {
+    void setUseListener(UseListener listener) {
         useListener = listener;
     }
 
-    /** Like {@link #checkAccess}, before user code uses a store, an output or the partition check. */
-    void beginUse() {
-        checkAccess();
-        notifyUseListener();
+    void setFactoryNode(@Nullable String node) {
+        factoryNode = node;
     }
 
-    /** Like {@link #beginUse}, for task state that user code can also reach outside a call. */
-    void notifyUseListener() {
-        if (isOwner(Thread.currentThread()) && useListener != null) {
-            revocation.throwIfRevoked();
-            useListener.run();
+    /** Like {@link #checkAccess}, before user code looks up or uses the store or output {@code node}. */
+    void beginUse(String node) {
+        checkAccess();
+        if (useListener != null) {
+            useListener.onUse(factoryNode, node);
         }
     }
 
     /** Returns a check that passes only on this thread and until the current call ends. */
     Runnable createCallCheck() {
-        beginUse();
+        checkAccess();
         long expectedIndex = callIndex;
         return () -> {
             checkAccess();

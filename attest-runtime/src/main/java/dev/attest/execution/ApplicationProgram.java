@@ -6,9 +6,11 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.log.Topics;
+import dev.attest.program.EventTimeState;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.Program;
+import dev.attest.program.StageOffsets;
 import dev.attest.program.TaskAnswer;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
@@ -85,7 +87,8 @@ public final class ApplicationProgram implements Program {
                 application.allowsDryRuns(),
                 application.partitionCheck(),
                 application.queries(),
-                application.maxIdleDelay());
+                application.maxIdleDelay(),
+                application.eventTime());
         return new ApplicationProgram(retained, topics.applicationId()).withStores(stores);
     }
 
@@ -94,6 +97,16 @@ public final class ApplicationProgram implements Program {
         return application.partitionCheck() == null
                 ? Partitioner.ANY
                 : application.partitionCheck().partitioner();
+    }
+
+    @Override
+    public FeatureLevel getMinFeatureLevel() {
+        return application.hasOrderedStages() ? FeatureLevel.LEVEL_4 : FeatureLevel.MINIMUM;
+    }
+
+    @Override
+    public boolean hasOrderedStages() {
+        return application.hasOrderedStages();
     }
 
     @Override
@@ -114,17 +127,14 @@ public final class ApplicationProgram implements Program {
         return stores;
     }
 
-    /** A task that has buffered a stage keeps doing so, because the order of its records depends on their headers. */
     @Override
     public List<StoreDefinition> listInternalStores(FeatureLevel level, InputProgress progress) {
-        boolean isOrdered = progress.attributes().containsKey(StreamClocks.ATTRIBUTE_NAME)
-                || (level.isAtLeast(FeatureLevel.LEVEL_3)
-                        && (StageOrder.usesTime(application) || VersionedTable.hasMergedTable(application)));
-        // Without its last stage, a task reads the replaced rows until its time has reached that of the former depth 0.
-        boolean needsBuffer = StageOrder.isSupported(application)
-                ? isOrdered
-                : StreamClocks.readDepths(progress).getTimeMs(0) > progress.streamTimeMs();
-        return needsBuffer ? List.of(StageBuffer.DEFINITION) : List.of();
+        return application.hasOrderedStages()
+                        || progress.attributes().containsKey(EventTimeState.ATTRIBUTE_NAME)
+                        || topics.inputs().stream()
+                                .anyMatch(topic -> StageOffsets.hasUnprocessedRecords(progress, topic))
+                ? List.of(BufferKeys.STORE)
+                : List.of();
     }
 
     @Override

@@ -20,6 +20,7 @@ final class CallRevocation {
                     "InputRunner#(callProcessor|callReject|prefetchGroup|deserialize.*|lambda.requestEndOffset.*)",
                     "TaskScope#(callReadOnly|lambda.callFactory.*)",
                     "TypedTimers#fireTimer",
+                    "LateRecords#onLateUpdate",
                     "TypedWindowStore#(closeWindow|update)",
                     "Scans.*#tryAdvance",
                     "StoreCodec#(encode|decode)",

@@ -5,6 +5,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.ReadOnlyKeyValueStore;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.program.RecordCounts;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
@@ -37,7 +38,7 @@ final class CommittedView implements CommittedState {
         this.reader = reader;
         sequence = commit == null ? 0 : commit.header().sequence();
         progress = commit == null ? InputProgress.INITIAL : commit.header().progress();
-        time = new TaskTime(progress, null);
+        time = TaskTime.readCommitted(progress);
         stores = new TypedStores(
                 applicationId, definitions, name -> new ReadOnlyEntries(reader.getKeyValueStore(name)), time, access);
     }
@@ -61,7 +62,13 @@ final class CommittedView implements CommittedState {
     @Override
     public long getStreamTimeMs() {
         access.checkAccess();
-        return time.getVisibleTimeMs();
+        return progress.streamTimeMs();
+    }
+
+    @Override
+    public long getLateRecordCount() {
+        access.checkAccess();
+        return RecordCounts.fromProgress(progress).lateCount();
     }
 
     @Override
@@ -84,7 +91,7 @@ final class CommittedView implements CommittedState {
     @Override
     public <K, V> @Nullable V getWindowValue(WindowSpec<K, V> spec, K key, long startMs) {
         access.checkAccess();
-        return stores.openWindowStore(spec).get(key, startMs);
+        return stores.openWindowStore(spec, TypedWindowStore.LateListener.NONE).get(key, startMs);
     }
 
     private record ReadOnlyEntries(KeyValueReader entries) implements KeyValueBuffer {

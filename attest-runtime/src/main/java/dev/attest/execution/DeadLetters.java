@@ -46,8 +46,7 @@ public final class DeadLetters {
                 sink.writeRecord(
                         record.key(),
                         record.value(),
-                        describeFailure(
-                                new RecordHeaders(record.headers()).remove(StageOrigin.HEADER_KEY), record, cause));
+                        describeFailure(new RecordHeaders(record.headers()).remove(StageHeader.KEY), record, cause));
                 return;
             } catch (RecordTooLargeException e) {
                 omission = e.getMessage();

@@ -2,13 +2,13 @@ package dev.attest.execution;
 
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogDescription;
+import dev.attest.log.PackedRecords;
 import dev.attest.program.ExecutionContext;
+import java.util.Arrays;
 import java.util.Objects;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.Headers;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * the broker would fail the transaction of every task of the session, at each attempt.
  */
 final class Destination {
+    /** Gives a record of an ordered stage its {@link StageHeader}. */
+    interface HeaderSource {
+        Header createHeader(String topic, long timestampMs, long contentBytes);
+    }
+
     private final String topic;
     private final int partitionCount;
 
@@ -32,7 +37,7 @@ final class Destination {
         this.topic = topic;
         partitionCount = scope.getOutputPartitionCounts().getCount(topic);
         this.scope = scope;
-        isStage = scope.findInputIndex(topic) >= 0;
+        isStage = scope.isInput(topic);
         taskPartition = context.partition() % partitionCount;
         isPartitionKept = partitioning == Partitioning.SAME_AS_INPUT && partitionCount == taskCount;
     }
@@ -46,17 +51,17 @@ final class Destination {
         return topic;
     }
 
-    /** Returns {@code headers} and, for a stage that is buffered, the {@link StageOrigin} of the current call. */
-    Header[] completeHeaders(Headers headers) {
-        StageOrigin origin = isStage ? scope.findOrigin(topic) : null;
-        return (origin == null ? headers : new RecordHeaders(headers).add(origin.encodeHeader())).toArray();
-    }
-
-    /** See {@link SourceCalls#checkStageRecord}. */
-    void checkOrder(long timestampMs) {
-        if (isStage) {
-            scope.checkStageRecord(topic, timestampMs);
+    /** Returns {@code headers} and, for an ordered stage, the {@link StageHeader} of the current call. */
+    Header[] completeHeaders(byte @Nullable [] key, byte @Nullable [] value, long timestampMs, Header[] headers) {
+        HeaderSource source = isStage ? scope.findStageHeaders() : null;
+        if (source == null) {
+            return headers;
         }
+        scope.getAccess().checkAccess();
+        Header[] completed = Arrays.copyOf(headers, headers.length + 1);
+        completed[headers.length] =
+                source.createHeader(topic, timestampMs, PackedRecords.computeContentBytes(key, value, headers));
+        return completed;
     }
 
     int selectPartition(byte @Nullable [] key) {

@@ -25,8 +25,7 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
 
     @Override
     boolean isLive(byte[] stored) {
-        long readTimeMs = entries instanceof VersionedTable ? time.getVersionReadTimeMs() : time.getReadTimeMs();
-        return readTimeMs <= TimePrefix.getTimeMs(stored);
+        return time.getReadTimeMs() <= TimePrefix.getTimeMs(stored);
     }
 
     @Override

@@ -1,15 +1,16 @@
 package dev.attest.execution;
 
+import dev.attest.program.ExecutionContext;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import java.time.Duration;
-import java.util.function.Supplier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the stream time of a task without input. It takes a reading of the brokers' clock and only then creates an
- * {@link InputBarrier}, so a task that has passed it has processed every record from before that reading. The worker's clocks
+ * Finds the stream time of a task without input. It takes a reading of the brokers' clock and only then requests the
+ * ends of the inputs, so a task that has reached them has processed every record from before that reading. The worker's clocks
  * only select when it asks ({@code journal/idle-timers.md}).
  */
 final class IdleTime {
@@ -18,10 +19,11 @@ final class IdleTime {
     /** Limits the requests of a task with dense timers. */
     private static final long MIN_CHECK_INTERVAL_MS = 250;
 
-    private record Check(long brokerTimeMs, InputBarrier barrier) {}
+    private record Check(long brokerTimeMs, List<Request<Long>> endOffsets) {}
 
     private final long maxDelayMs;
-    private final Supplier<InputBarrier> barriers;
+    private final List<InputQueue> queues;
+    private final TaskTime time;
     private final LogQueries queries;
     private final Clock clock;
     private @Nullable Request<Long> timeRequest;
@@ -31,28 +33,47 @@ final class IdleTime {
     private @Nullable Check check;
     private long nextCheckMs = Long.MIN_VALUE;
 
-    IdleTime(Duration maxDelay, Supplier<InputBarrier> barriers, LogQueries queries, Clock clock) {
+    IdleTime(Duration maxDelay, List<InputQueue> queues, TaskTime time, ExecutionContext context) {
         maxDelayMs = maxDelay.toMillis();
-        this.barriers = barriers;
-        this.queries = queries;
-        this.clock = clock;
+        this.queues = queues;
+        this.time = time;
+        queries = context.queries();
+        clock = context.clock();
     }
 
     /** Returns a time to which stream time may advance, or {@link #NONE}. Asks nothing until that could reach {@code dueMs}. */
     long pollTimeMs(long dueMs) {
+        if (!queues.stream().allMatch(InputQueue::isCaughtUp)) {
+            return NONE;
+        }
         if (check == null && clock.getMonotonicMs() >= nextCheckMs) {
             long brokerTimeMs = pollBrokerTimeMs(dueMs);
             if (brokerTimeMs - maxDelayMs >= dueMs) {
-                check = new Check(brokerTimeMs, barriers.get());
+                check = new Check(
+                        brokerTimeMs,
+                        queues.stream()
+                                .map(queue -> queue.requestEndOffset(null))
+                                .toList());
             }
         }
-        if (check == null || !check.barrier().poll()) {
+        if (check == null || !hasReachedEnds(check.endOffsets())) {
             return NONE;
         }
-        long timeMs = check.brokerTimeMs() - maxDelayMs;
+        long timeMs =
+                TimeJumpCheck.limitIdleTimeMs(check.brokerTimeMs(), maxDelayMs, time, queries.getWorkerTimeMs(clock));
         check = null;
         nextCheckMs = clock.getMonotonicMs() + MIN_CHECK_INTERVAL_MS;
         return timeMs;
+    }
+
+    private boolean hasReachedEnds(List<Request<Long>> endOffsets) {
+        for (int index = 0; index < queues.size(); index++) {
+            Request<Long> endOffset = endOffsets.get(index);
+            if (!endOffset.poll() || !queues.get(index).hasReached(endOffset.getResult())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns a time that the brokers' clock has passed. */

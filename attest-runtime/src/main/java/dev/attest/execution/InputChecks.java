@@ -2,22 +2,26 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
+import dev.attest.api.InputRecord;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.LogQueries;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the timestamp and the key of an input's first record, with answers from Kafka where it needs them. */
 final class InputChecks {
+    private static final Deserializer<byte[]> BYTES = new ByteArrayDeserializer();
+
     private final InputQueue queue;
     private final boolean isUntimed;
     private final boolean isRepartitionStage;
-    private final int inputId;
     private final TaskTime time;
     private final LogQueries queries;
     private final CoveringRequest<Long> brokerTime;
     private final TimeJumpCheck jumps;
-    private final TrialCall trialCall;
     private final CoveringRequest<Boolean> partitionCount;
     private final CoveringRequest<Boolean> settings;
     private final @Nullable ResizeGate resizeGate;
@@ -36,11 +40,9 @@ final class InputChecks {
         this.queue = queue;
         this.time = time;
         isUntimed = binding.mode() == InputMode.UNTIMED;
-        isRepartitionStage = isRepartitionStage(application, binding);
-        inputId = binding.mode() == InputMode.MERGED ? 0 : topic.hashCode();
+        isRepartitionStage = application.isStage(binding);
         queries = context.queries();
         jumps = new TimeJumpCheck(time, queries, context.clock());
-        trialCall = new TrialCall(queue, context.wakeup());
         brokerTime = new CoveringRequest<>(queue, "the brokers' clock", queries::requestBrokerTimeMs);
         partitionCount = new CoveringRequest<>(
                 queue,
@@ -92,14 +94,29 @@ final class InputChecks {
 
     /** Like {@link #getMergeTimeMs}, for a time that counts before the record is processed. */
     long getUndisputedMergeTimeMs() {
-        long timeMs = getMergeTimeMs();
-        checkJump(timeMs);
-        return timeMs;
+        return toUndisputedTimeMs(queue.getFirstTimestampMs());
     }
 
-    /** Like {@link #getUndisputedMergeTimeMs}, but the largest among the fetched records that need no wait. */
+    /** Like {@link #getUndisputedMergeTimeMs}, for a timestamp that the first record's call emits. */
+    long toUndisputedTimeMs(long timestampMs) {
+        if (isInvalid(timestampMs)) {
+            return Long.MIN_VALUE;
+        }
+        checkJump(timestampMs);
+        return timestampMs;
+    }
+
+    InputRecord<byte[], byte[]> readFirstRecord() {
+        ConsumerRecord<byte[], byte[]> record = queue.getRecords().get(queue.getFirstIndex());
+        if (isRepartitionStage) {
+            record.headers().remove(StageHeader.KEY);
+        }
+        return InputRecord.deserialize(record, BYTES, BYTES);
+    }
+
+    /** Returns the largest timestamp among the fetched records that is valid without a wait, or 0. */
     long findLatestFetchedTimeMs() {
-        long timeMs = getUndisputedMergeTimeMs();
+        long timeMs = 0;
         long limitMs = queries.getBrokerTimeLowerBoundMs() + TaskTime.MAX_LEAD_MS;
         for (int index = queue.getFirstIndex(); index < queue.getRecords().size(); index++) {
             long timestampMs = queue.getRecords().getTimestamp(index);
@@ -122,15 +139,6 @@ final class InputChecks {
         }
     }
 
-    TrialCall getTrialCall() {
-        return trialCall;
-    }
-
-    /** Returns a number that is equal for the inputs whose records have a defined order. */
-    int getInputId() {
-        return inputId;
-    }
-
     private boolean isInvalid(long timestampMs) {
         return timestampMs < 0 || (timestampMs > timestampLimitMs && isTooFarAhead(timestampMs));
     }
@@ -139,13 +147,6 @@ final class InputChecks {
     void resetTimestampLimit() {
         timestampLimitMs = 0;
         jumps.resetLimit();
-    }
-
-    /** Returns whether the application routes the records of {@code input} itself, whatever hash its producers use. */
-    static boolean isRepartitionStage(Application application, Application.InputBinding<?, ?> input) {
-        return application.outputs().stream()
-                .anyMatch(output -> output.topic().isManaged() == input.topic().isManaged()
-                        && output.topic().name().equals(input.topic().name()));
     }
 
     boolean isRepartitionStage() {

@@ -30,7 +30,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private HandoverState handover;
     private boolean hasHandoverChanged;
     private Runnable handoverCheck = () -> {};
-    private Runnable useListener = () -> {};
+    private boolean retainsBatches;
     private @Nullable ReplayedResults replayedResults;
     private @Nullable PlannedReplay plannedReplay;
     private FetchedRecords records = FetchedRecords.EMPTY;
@@ -77,10 +77,15 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     /** Replaces the content of a queue that fetches nothing. */
-    void setRecords(FetchedRecords buffered) {
+    void setRecords(FetchedRecords buffered, int firstIndex) {
         records = buffered;
-        index = 0;
+        index = firstIndex;
         batchEnd = new InputPosition(buffered.getOffset(buffered.size() - 1) + 1, NO_EPOCH);
+    }
+
+    /** Lets the caller keep each batch after its records have left the queue. */
+    void retainBatches() {
+        retainsBatches = true;
     }
 
     TopicPartition getPartition() {
@@ -129,19 +134,16 @@ final class InputQueue implements Handover, AutoCloseable {
 
     @Override
     public void replayRecords(long startOffset, long endOffset) {
-        useListener.run();
         advanceHandover(new HandoverState(startOffset, endOffset, false));
     }
 
     @Override
     public void takeOver(long startOffset, long endOffset) {
-        useListener.run();
         advanceHandover(new HandoverState(startOffset, endOffset, true));
     }
 
     @Override
     public void setPlan(String planId, long replayEndOffset) {
-        useListener.run();
         getPlannedReplay().proposePlan(planId, replayEndOffset);
     }
 
@@ -155,13 +157,11 @@ final class InputQueue implements Handover, AutoCloseable {
 
     @Override
     public boolean isReplayed(long offset) {
-        useListener.run();
         return offset < handover.endOffset();
     }
 
     @Override
     public void reportReplayedResult(long offset, byte[] decision, byte[] value) {
-        useListener.run();
         Objects.requireNonNull(replayedResults).addResult(offset, decision, value);
     }
 
@@ -195,11 +195,6 @@ final class InputQueue implements Handover, AutoCloseable {
     /** Returns whether the next offset is replayed and below {@code endOffset}. */
     boolean isReplayingBelow(long endOffset) {
         return getNextOffset() < Math.min(endOffset, handover.endOffset());
-    }
-
-    /** {@code listener} runs before each method of {@link Handover}, and can throw to end a {@link TrialCall}. */
-    void setUseListener(Runnable listener) {
-        useListener = listener;
     }
 
     /** {@code check} runs before the handover advances, and can throw to prevent that. */
@@ -256,7 +251,7 @@ final class InputQueue implements Handover, AutoCloseable {
 
     private boolean pollBatch() {
         // The array of a single large record might first have to be decompressed again.
-        if (records.size() > 1) {
+        if (records.size() > 1 && !retainsBatches) {
             cursor.recycleBatch(new Cursor.Batch(records, batchEnd));
         }
         records = FetchedRecords.EMPTY;

@@ -7,6 +7,7 @@ import dev.attest.api.Processor;
 import dev.attest.api.SliceDeserializer;
 import dev.attest.api.TransientException;
 import dev.attest.log.FetchedRecords;
+import dev.attest.program.EventTimeState;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
 import dev.attest.program.FailurePolicy.Outcome;
@@ -20,11 +21,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Headers;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +32,6 @@ import org.slf4j.LoggerFactory;
 /** Passes one input's records to its processor. A group of records is deserialized and prefetched ahead of that. */
 final class InputRunner<K, V> {
     private static final Logger LOGGER = LoggerFactory.getLogger(InputRunner.class);
-    private static final Deserializer<byte[]> BYTES = new ByteArrayDeserializer();
     private static final int MAX_GROUP_RECORDS = 512;
     private static final int MAX_GROUP_BYTES = 128 * 1024;
 
@@ -73,7 +71,7 @@ final class InputRunner<K, V> {
         this.deadLetters = deadLetters;
     }
 
-    /** Returns a runner of the same input for the records of a {@link StageBuffer}. */
+    /** Returns a runner of the same input for the records of a {@link StageInput}. */
     InputRunner<K, V> createBufferedRunner(Application application, ExecutionContext context) {
         InputQueue buffered = new InputQueue(queue);
         var bufferedChecks =
@@ -83,10 +81,6 @@ final class InputRunner<K, V> {
 
     Application.InputBinding<K, V> getBinding() {
         return binding;
-    }
-
-    boolean isDeclaredBefore(InputRunner<?, ?> other) {
-        return scope.findInputIndex(topic) < scope.findInputIndex(other.topic);
     }
 
     String getTopic() {
@@ -120,7 +114,7 @@ final class InputRunner<K, V> {
         prepared.clear();
     }
 
-    /** Limits the deserialized records that the next discarded call wastes. */
+    /** Makes the next group one record. */
     void resetGroupSize() {
         maxGroupRecords = 1;
     }
@@ -198,9 +192,7 @@ final class InputRunner<K, V> {
     private Processor<K, V> getProcessor() {
         if (processor == null) {
             processor = scope.callFactory(
-                    binding.factory(),
-                    "processor of topic " + topic,
-                    scope.getLookups().getProcessor(topic));
+                    binding.factory(), "processor of topic " + topic, EventTimeState.nameTopic(topic));
         }
         return processor;
     }
@@ -300,7 +292,7 @@ final class InputRunner<K, V> {
         Deserializer<V> values = binding.topic().valueSerde().deserializer();
         Headers headers = records.readHeaders(index);
         if (checks.isRepartitionStage()) {
-            headers.remove(StageOrigin.HEADER_KEY);
+            headers.remove(StageHeader.KEY);
         }
         byte[] key = records.copyKey(index);
         return new InputRecord<>(
@@ -381,9 +373,9 @@ final class InputRunner<K, V> {
         finishRemoval(removal);
     }
 
-    private ConsumerRecord<byte[], byte[]> beginRemoval() {
-        ConsumerRecord<byte[], byte[]> source = queue.getRecords().get(queue.getFirstIndex());
-        scope.getOutputs().setDefaults(source.timestamp(), source.headers());
+    private InputRecord<byte[], byte[]> beginRemoval() {
+        InputRecord<byte[], byte[]> source = checks.readFirstRecord();
+        scope.getOutputs().setDefaults(source.getTimestampMs(), source.getHeaders());
         scope.getTransaction().begin();
         return source;
     }
@@ -408,9 +400,9 @@ final class InputRunner<K, V> {
     private boolean callReject(String reason) {
         Processor<K, V> current = getProcessor();
         scope.beginAuxiliaryCall();
-        ConsumerRecord<byte[], byte[]> source = beginRemoval();
+        InputRecord<byte[], byte[]> source = beginRemoval();
         try {
-            boolean isRejected = current.reject(InputRecord.deserialize(source, BYTES, BYTES), reason);
+            boolean isRejected = current.reject(source, reason);
             scope.getTransaction().rethrowStoreInterruption();
             if (!isRejected) {
                 scope.getTransaction().discardWrites();
@@ -421,9 +413,9 @@ final class InputRunner<K, V> {
             LOGGER.warn(
                     "reject() failed for topic {}, partition {}, offset {}",
                     topic,
-                    source.partition(),
-                    source.offset(),
-                    abortCall(source.offset(), cause));
+                    source.getPartition(),
+                    source.getOffset(),
+                    abortCall(source.getOffset(), cause));
             return false;
         } finally {
             scope.endAuxiliaryCall();

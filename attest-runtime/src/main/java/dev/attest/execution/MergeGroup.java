@@ -3,7 +3,6 @@ package dev.attest.execution;
 import dev.attest.api.InputMode;
 import dev.attest.runtime.Stall;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +49,6 @@ final class MergeGroup {
                 .filter(input -> input.getMode() != InputMode.MERGED)
                 .forEach(input -> groups.add(new MergeGroup(List.of(input), inputs)));
         return groups;
-    }
-
-    List<InputRunner<?, ?>> listInputs() {
-        return Arrays.asList(inputs);
     }
 
     /** Returns the input whose first record is next, or null if there is none or an earlier one may be unfetched. */
@@ -112,9 +107,7 @@ final class MergeGroup {
 
     @Nullable
     Stall findStall(long nowMs) {
-        return wait == null
-                ? null
-                : new Stall(wait.getStallCause(), "a record waits for " + wait.getMessage(), nowMs - waitStartMs);
+        return wait == null ? null : wait.toStall(nowMs - waitStartMs);
     }
 
     /** Returns whether a {@link ReplayGate} orders the inputs. */

@@ -6,6 +6,10 @@ import java.util.function.BooleanSupplier;
 
 /** Ends a call of user code that needs an answer from Kafka. The call has no effect, and is repeated once that arrives. */
 final class PendingAnswerException extends RuntimeException {
+    /** Ends a call that is repeated as soon as it is next again. */
+    @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
+    static final PendingAnswerException REPETITION = new PendingAnswerException("earlier calls", () -> true);
+
     private final transient BooleanSupplier isAnswered;
     private final Stall.Cause stallCause;
 
@@ -28,8 +32,8 @@ final class PendingAnswerException extends RuntimeException {
         return request.getResult();
     }
 
-    Stall.Cause getStallCause() {
-        return stallCause;
+    Stall toStall(long durationMs) {
+        return new Stall(stallCause, "a record waits for " + getMessage(), durationMs);
     }
 
     boolean pollAnswer() {

@@ -36,7 +36,7 @@ record QueryEvaluator(Application application, int partition, int taskCount) {
             return Partitioner.ANY;
         }
         // The evidence lacks the keys that get state after a repartition.
-        if (application.inputs().stream().anyMatch(input -> InputChecks.isRepartitionStage(application, input))) {
+        if (application.inputs().stream().anyMatch(application::isStage)) {
             return Partitioner.ANY;
         }
         var evidence = new PartitionerEvidence(StatePartitionCheck.ATTRIBUTE_NAME, partition, taskCount);

@@ -3,6 +3,7 @@ package dev.attest.execution;
 import dev.attest.api.Output;
 import dev.attest.api.Topic;
 import dev.attest.log.PackedRecords;
+import dev.attest.program.EventTimeState;
 import java.util.Collection;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
@@ -31,6 +32,8 @@ final class StagedOutputs extends RecordTransaction.Participant {
     <K, V> Output<K, V> openOutput(Topic<K, V> topic, Destination destination) {
         Serializer<K> keySerializer = topic.keySerde().serializer();
         Serializer<V> valueSerializer = topic.valueSerde().serializer();
+        String node = EventTimeState.nameTopic(destination.getTopic());
+        transaction.getAccess().beginUse(node);
         return new Output<>() {
             /** Most records have no headers and gain none, and share this empty instance. */
             private @Nullable Headers spareHeaders;
@@ -52,7 +55,7 @@ final class StagedOutputs extends RecordTransaction.Participant {
             }
 
             private void serializeRecord(@Nullable K key, @Nullable V value, long timestampMs, Headers headers) {
-                transaction.getAccess().beginUse();
+                transaction.getAccess().beginUse(node);
                 byte[] keyBytes = keySerializer.serialize(destination.getTopic(), headers, key);
                 // The two serializers can share an array.
                 keyBytes = keyBytes == null ? null : keyBytes.clone();
@@ -68,11 +71,10 @@ final class StagedOutputs extends RecordTransaction.Participant {
             byte @Nullable [] value,
             long timestampMs,
             Headers headers) {
-        Header[] headerArray = destination.completeHeaders(headers);
+        Header[] headerArray = destination.completeHeaders(key, value, timestampMs, headers.toArray());
         long contentBytes = PackedRecords.computeContentBytes(key, value, headerArray);
         destination.checkRecord(key, contentBytes);
         destination.checkTimestamp(timestampMs);
-        destination.checkOrder(timestampMs);
         if (!records.hasUnmarkedRecords()) {
             transaction.enlist(this);
         }

@@ -133,7 +133,7 @@ final class StatePartitionCheck implements PartitionCheck {
 
     @Override
     public OptionalInt findExpectedPartition(byte[] key, Predicate<byte[]> hasState) {
-        scope.getAccess().beginUse();
+        scope.getAccess().checkAccess();
         if (isRoutingFixed()) {
             return OptionalInt.empty();
         }
@@ -175,7 +175,7 @@ final class StatePartitionCheck implements PartitionCheck {
 
     @Override
     public void addKey(byte[] key) {
-        scope.getAccess().beginUse();
+        scope.getAccess().checkAccess();
         if (isRoutingFixed()) {
             return;
         }

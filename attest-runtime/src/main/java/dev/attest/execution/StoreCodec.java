@@ -7,19 +7,25 @@ import org.apache.kafka.common.serialization.Serializer;
 /** A Serde bound to one store. Every access by key starts with {@link #encode}, which therefore checks the scope. */
 final class StoreCodec<T> {
     private final String topic;
+    private final String node;
     private final AccessScope access;
     private final Serializer<T> serializer;
     private final Deserializer<T> deserializer;
 
-    StoreCodec(String topic, Serde<T> serde, AccessScope access) {
+    StoreCodec(String topic, String node, Serde<T> serde, AccessScope access) {
+        this.node = node;
         this.access = access;
         this.topic = topic;
         serializer = serde.serializer();
         deserializer = serde.deserializer();
     }
 
+    void beginUse() {
+        access.beginUse(node);
+    }
+
     byte[] encode(T object) {
-        access.beginUse();
+        beginUse();
         byte[] bytes = serializer.serialize(topic, object);
         if (bytes == null) {
             throw new NullPointerException("a key, member or value of store " + topic + " is null after serialization");

@@ -38,6 +38,14 @@ final class StoreLayout {
         return List.copyOf(definitions);
     }
 
+    /** Returns the names that the application gives to its stores, timers and windows. */
+    static List<String> listNames(Application application) {
+        List<StoreSpec> specs = new ArrayList<>(application.stores());
+        application.timers().forEach(timers -> specs.add(timers.spec()));
+        application.windows().forEach(windows -> specs.add(windows.spec()));
+        return specs.stream().map(StoreSpec::name).toList();
+    }
+
     static String getName(KeyValueSpec<?, ?> spec) {
         return spec.timeToLive() == null ? spec.name() : spec.name() + "#time-to-live";
     }

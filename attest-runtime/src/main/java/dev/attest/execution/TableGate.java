@@ -28,7 +28,7 @@ final class TableGate implements AutoCloseable {
     private boolean isStarted;
     private boolean hasWritten;
 
-    /** {@code isOrdered} says that a {@link StageOrder} interleaves all {@code inputs}. */
+    /** {@code isOrdered} says that each reader of a table waits for it by logical time. */
     TableGate(List<InputRunner<?, ?>> inputs, boolean isOrdered, TaskScope scope, ExecutionContext context) {
         this.scope = scope;
         this.context = context;
@@ -96,14 +96,13 @@ final class TableGate implements AutoCloseable {
      * @throws PositionLostException if the record is due before a table is complete
      */
     void admitRecord(InputRunner<?, ?> input) {
-        // A trial call cannot read a table, and must not end its first load or halt before its record is due.
-        if (tables.isEmpty() || input.getChecks().getTrialCall().isRequested()) {
+        if (tables.isEmpty()) {
             return;
         }
         InputQueue queue = input.getQueue();
         if (input.getBinding().findMaterializedStore() == null) {
-            admitCall(input, Math.max(scope.getTime().getStreamTimeMs(), queue.getFirstTimestampMs()));
-        } else if (isOrdered && input.getMode() == InputMode.MERGED) {
+            admitCall(input, Math.max(scope.getTime().getVisibleTimeMs(), queue.getFirstTimestampMs()));
+        } else if (isOrdered && input.getMode() != InputMode.PRIORITY) {
             getLoad(input)
                     .recordRow(queue.getPosition().offset(), input.getChecks().getMergeTimeMs());
         }
@@ -190,13 +189,13 @@ final class TableGate implements AutoCloseable {
                         nowMs - table.firstReloadMs);
     }
 
-    /** Returns {@code progress}, which is about to be committed, with the state of each table. */
-    InputProgress saveAttributes(InputProgress progress) {
+    /** Returns {@code progress}, which is about to be committed, with the state of each table. No further call is below {@code timeMs}. */
+    InputProgress saveAttributes(InputProgress progress, long timeMs) {
         hasWritten = false;
         InputProgress saved = progress;
         for (Table table : tables) {
-            boolean isComplete = table.reload == null
-                    && table.inputs.stream().allMatch(input -> isComplete(input, progress.streamTimeMs()));
+            boolean isComplete =
+                    table.reload == null && table.inputs.stream().allMatch(input -> isComplete(input, timeMs));
             for (InputRunner<?, ?> input : table.inputs) {
                 if (table.reloadCount > 0) {
                     saved = InputGaps.limitGaps(saved, input.getTopic(), 0);
@@ -204,7 +203,7 @@ final class TableGate implements AutoCloseable {
                 if (isComplete) {
                     saved = TableLoad.setAccepted(saved, input.getTopic(), false);
                 }
-                saved = getLoad(input).saveAttributes(saved);
+                saved = getLoad(input).saveAttributes(saved, timeMs);
             }
         }
         return saved;

@@ -90,7 +90,7 @@ public final class TableLoad {
 
     /** Follows a gap that can hide a tombstone, and returns whether the task may pass it. */
     boolean tryScheduleReload() {
-        isReloadDue = isFirstLoad && context.queries().canCommitAttributes();
+        isReloadDue = isFirstLoad;
         return isReloadDue;
     }
 
@@ -141,20 +141,17 @@ public final class TableLoad {
     }
 
     /** Returns {@code progress}, which is about to be committed, with this state. */
-    InputProgress saveAttributes(InputProgress progress) {
+    InputProgress saveAttributes(InputProgress progress, long minCallTimeMs) {
         InputPosition position = progress.positions().get(topic);
         long offset = position == null ? 0 : position.offset();
         SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
         attributes.compute(
                 formatName(topic, FIRST_LOAD_SUFFIX),
-                (name, value) -> isFirstLoad && context.queries().canCommitAttributes()
-                        ? formatFirstLoad(progress.positions())
-                        : null);
+                (name, value) -> isFirstLoad ? formatFirstLoad(progress.positions()) : null);
         attributes.compute(
                 formatName(topic, INCOMPLETE_SUFFIX),
-                (name, value) -> isComplete(offset, progress.streamTimeMs())
-                        ? null
-                        : valuePrefix + completeOffset + ";" + completeTimeMs);
+                (name, value) ->
+                        isComplete(offset, minCallTimeMs) ? null : valuePrefix + completeOffset + ";" + completeTimeMs);
         InputProgress saved = progress.withAttributes(attributes);
         return isReloadDue ? InputGaps.acceptGaps(saved, topic, offset + 1) : saved;
     }

@@ -6,14 +6,14 @@ import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
 import dev.attest.program.CallTimeoutException;
+import dev.attest.program.EventTimeState;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
-import dev.attest.program.LogQueries;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.program.StageOffsets;
-import dev.attest.runtime.Clock;
+import dev.attest.program.TimeReport;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -22,56 +22,39 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what one task does next: a due timer or the next record of an input, in slices of bounded work. */
+/** Assembles one running task, whose {@link CallOrder} selects its calls, and collects what they stage. */
 final class TaskExecution implements Execution {
-
-    /** The work of a slice, in units of one small record or one timer. */
-    private static final int SLICE_UNITS = 512;
-
-    private static final int VALUE_BYTES_PER_UNIT = 256;
-    /** Ends the slice of a slow processor early. */
-    private static final long SLICE_TIMEOUT_MS = 2;
-
-    private static final int UNITS_PER_CLOCK_READ = 32;
-
     private final Application application;
-    private final Clock clock;
+    private final ExecutionContext context;
+    private final String applicationId;
     private final TaskScope scope;
     private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
     private final TableGate tables;
-    private final List<MergeGroup> groups;
-    private final LogQueries queries;
-    private final @Nullable IdleTime idleTime;
-    private final @Nullable StageTime stageTime;
-    private final @Nullable StageOrder stageOrder;
-    private final SourceDrain sourceDrain;
+    private final RecordCalls calls;
+    private final Slices slices;
 
-    /** The rows that a previous version's {@link StageOrder} has kept, if this version has none. */
-    private final @Nullable RowVersions remainingVersions;
+    /** False in a dry run, which therefore orders no stage. */
+    private final boolean hasStageBuffer;
 
-    /** The {@link #inputs}, and then the runners of buffered records. */
-    private final List<InputRunner<?, ?>> runners = new ArrayList<>();
+    /** The {@link #inputs}, and then the runners of the ordered stages. */
+    private volatile List<InputRunner<?, ?>> runners = inputs;
 
-    /** The records that the latest {@link #processInput} has processed under a {@link StageOrder}. */
-    private final List<RecordId> recentRecords = new ArrayList<>();
-
+    // Created by the first slice, because they read the store.
     private @Nullable Scheduler scheduler;
+    private @Nullable CallOrder order;
 
     private InputProgress drainedProgress;
-    private boolean hasUndrainedWork;
-    private long processedCount;
-    private long idleTargetMs;
     private volatile @Nullable ProcessingException timeout;
 
     TaskExecution(Application application, Topics topics, List<StoreDefinition> definitions, ExecutionContext context) {
         this.application = application;
-        clock = context.clock();
-        queries = context.queries();
+        this.context = context;
+        applicationId = topics.applicationId();
         drainedProgress = context.progress();
         scope = new TaskScope(application, topics, InputPhase.applyWindows(context.progress(), definitions), context);
         String deadLetterTopic = application.deadLetterTopic();
@@ -79,11 +62,10 @@ final class TaskExecution implements Execution {
                 ? null
                 : new DeadLetters(
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
-        boolean hasBuffer = definitions.contains(StageBuffer.DEFINITION);
-        boolean isOrdered = hasBuffer && StageOrder.isSupported(application);
-        if (!isOrdered) {
-            scope.getTime().removeDepths(context.progress());
-        }
+        calls = new RecordCalls(scope);
+        slices = new Slices(scope, context.clock());
+        hasStageBuffer = definitions.contains(BufferKeys.STORE);
+        boolean isOrdered = hasStageBuffer && application.hasOrderedStages();
         int mergedCount = 0;
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
             mergedCount += binding.mode() == InputMode.MERGED ? 1 : 0;
@@ -100,26 +82,6 @@ final class TaskExecution implements Execution {
             inputs.add(input);
         }
         tables = new TableGate(inputs, isOrdered, scope, context);
-        stageOrder = isOrdered ? new StageOrder(application, inputs, scope, context) : null;
-        List<InputRunner<?, ?>> sources = inputs.stream()
-                .filter(input -> !input.getChecks().isRepartitionStage())
-                .toList();
-        sourceDrain = new SourceDrain(inputs, sources, scope.getTaskCount(), context);
-        remainingVersions = hasBuffer && !isOrdered ? VersionedTable.addTables(sources, scope, context) : null;
-        groups = stageOrder == null ? MergeGroup.createGroups(inputs) : stageOrder.listGroups();
-        runners.addAll(inputs);
-        runners.addAll(stageOrder == null ? List.of() : stageOrder.listBufferedRunners());
-        List<InputQueue> queues = inputs.stream().map(InputRunner::getQueue).toList();
-        stageTime = !isOrdered && StageTime.isApplicable(application, scope.getTaskCount())
-                ? new StageTime(scope.getTime(), () -> InputBarrier.createForAllInputs(topics, queues, context))
-                : null;
-        idleTime = application.maxIdleDelay() == null
-                ? null
-                : new IdleTime(
-                        application.maxIdleDelay(),
-                        () -> InputBarrier.createForAllInputs(topics, queues, context),
-                        context.queries(),
-                        clock);
         // Starts the first reading of the brokers' clock together with the first fetch.
         var unused = context.queries().getBrokerTimeLowerBoundMs();
     }
@@ -130,9 +92,8 @@ final class TaskExecution implements Execution {
             throw timeout;
         }
 
-        if (scheduler == null) {
-            checkBuffersAreRead();
-            scheduler = new Scheduler(application, scope, tables);
+        if (order == null) {
+            order = createOrder();
         }
         scope.getAccess().enter();
         try {
@@ -144,18 +105,8 @@ final class TaskExecution implements Execution {
             for (InputRunner<?, ?> input : runners) {
                 input.getChecks().resetTimestampLimit();
             }
-            recentRecords.clear();
-            if (stageTime != null) {
-                idleTargetMs = Math.max(idleTargetMs, stageTime.pollTimeMs());
-            }
-            if (stageOrder != null) {
-                sourceDrain.pollRound();
-            }
             scope.setRemovalApplied(false);
-            for (MergeGroup group : groups) {
-                hasWorked |= !scope.isRemovalApplied() && group.pollWait(scope) && processSlice(group, scheduler);
-            }
-            return hasWorked || advanceIdleTime(scheduler);
+            return order.runSlices() || hasWorked;
         } finally {
             scope.getAccess().exit();
         }
@@ -177,8 +128,10 @@ final class TaskExecution implements Execution {
         if (!record.isInputRecord()) {
             return scheduler != null && scheduler.hasPassed(record);
         }
-        if (stageOrder != null && stageOrder.mayBeBuffered(record)) {
-            return recentRecords.contains(record);
+        for (StageInput stage : listStageInputs()) {
+            if (stage.getRunner().getTopic().equals(record.source())) {
+                return stage.hasProcessed(record.position());
+            }
         }
         return inputs.stream()
                 .anyMatch(input -> input.getTopic().equals(record.source())
@@ -223,15 +176,14 @@ final class TaskExecution implements Execution {
         for (InputRunner<?, ?> input : inputs) {
             longest = selectLonger(longest, input.getQueue().findStall(nowMs));
         }
-        for (MergeGroup group : groups) {
-            Stall wait = group.findStall(nowMs);
-            if (wait != null && wait.cause() == Stall.Cause.UPGRADE_PENDING) {
+        for (Stall wait : order == null ? List.<Stall>of() : order.listWaits(nowMs)) {
+            if (wait.cause() == Stall.Cause.UPGRADE_PENDING) {
                 // A held input has waited longer, for this reason.
                 return wait;
             }
             longest = selectLonger(longest, wait);
         }
-        return longest == null && stageOrder != null ? stageOrder.findStall() : longest;
+        return longest == null && order != null ? order.findTimeStall() : longest;
     }
 
     @Override
@@ -264,9 +216,11 @@ final class TaskExecution implements Execution {
             return false;
         }
         for (InputRunner<?, ?> input : inputs) {
-            hasUndrainedWork |= input.getQueue().hasMovedSinceMark();
+            if (input.getQueue().hasMovedSinceMark()) {
+                slices.setUndrainedWork(true);
+            }
         }
-        return hasUndrainedWork || tables.hasWritten();
+        return slices.hasUndrainedWork() || tables.hasWritten();
     }
 
     @Override
@@ -276,18 +230,37 @@ final class TaskExecution implements Execution {
 
     @Override
     public Staged drain() {
-        drainedProgress = tables.saveAttributes(getProgress()).withFields(drainedProgress.fields());
+        SortedMap<String, String> attributes = new TreeMap<>(drainedProgress.attributes());
+        scope.prepareSeal(attributes);
+        for (InputRunner<?, ?> input : inputs) {
+            if (!drainedProgress.positions().containsKey(input.getTopic())) {
+                StageOffsets.saveAttribute(input.getTopic(), Long.MAX_VALUE, attributes);
+            }
+            input.getQueue().saveAttributes(attributes);
+        }
+        runners.forEach(input -> input.getChecks().saveAttributes(attributes));
+        TimeReport report = order == null ? null : order.prepareCommit(attributes);
+        InputProgress progress = new InputProgress(
+                getPositions(),
+                scope.getTime().getStreamTimeMs(),
+                drainedProgress.topicIds(),
+                Collections.unmodifiableSortedMap(attributes),
+                drainedProgress.fields());
+        drainedProgress = tables.saveAttributes(progress, order == null ? 0 : order.getMinCallTimeMs());
         for (InputRunner<?, ?> input : inputs) {
             drainedProgress = input.getQueue().getPlannedReplay().saveField(drainedProgress);
         }
-        hasUndrainedWork = false;
+        slices.setUndrainedWork(false);
         inputs.forEach(input -> input.getQueue().markPosition());
-        return new Staged(scope.getOutputs().drainRecords(), drainedProgress);
+        return new Staged(scope.getOutputs().drainRecords(), drainedProgress, report);
     }
 
     @Override
     public long getInputLag() {
-        long lag = stageOrder == null ? 0 : stageOrder.getLag();
+        long lag = 0;
+        for (StageInput stage : listStageInputs()) {
+            lag += stage.getLag();
+        }
         for (InputRunner<?, ?> input : inputs) {
             lag += input.getQueue().getLag();
         }
@@ -306,7 +279,7 @@ final class TaskExecution implements Execution {
 
     @Override
     public long getProcessedCount() {
-        return processedCount;
+        return calls.getProcessedCount();
     }
 
     @Override
@@ -315,172 +288,49 @@ final class TaskExecution implements Execution {
         inputs.forEach(input -> input.getQueue().close());
     }
 
-    /** An input's position is past its buffered records, which only a {@link StageOrder} with that stage reads. */
-    private void checkBuffersAreRead() {
+    private CallOrder createOrder() {
+        boolean isOrdered = hasStageBuffer && application.hasOrderedStages();
+        checkBuffersAreRead(isOrdered);
+        if (scheduler == null) {
+            scheduler = new Scheduler(application, scope, tables);
+        }
+        TaskParts parts = new TaskParts(application, context, scope, inputs, tables, scheduler, calls, slices);
+        CallOrder created =
+                isOrdered ? new LogicalTimeOrder(parts, applicationId) : new StreamTimeOrder(parts, hasStageBuffer);
+        runners = Stream.concat(
+                        inputs.stream(),
+                        created.listStageInputs().stream().<InputRunner<?, ?>>map(StageInput::getRunner))
+                .toList();
+        return created;
+    }
+
+    /** The position of an ordered stage does not say which of its records are processed. */
+    private void checkBuffersAreRead(boolean isOrdered) {
+        EventTimeState state = EventTimeState.findInProgress(drainedProgress);
         for (InputRunner<?, ?> input : inputs) {
-            if (StageOffsets.hasUnprocessedRecords(drainedProgress, input.getTopic())
-                    && (stageOrder == null || !input.getChecks().isRepartitionStage())) {
-                String reason = "the task has buffered records of repartition stage " + input.getTopic()
-                        + ", which this version of the application does not buffer. Deploy the previous version, and"
-                        + " pause the producers until the input lag is 0 before you deploy this one";
-                throw new ProcessingException(reason, new IllegalStateException(reason));
+            boolean isRead = !isOrdered || input.getChecks().isRepartitionStage();
+            if (!isRead
+                    && (StageOffsets.hasUnprocessedRecords(drainedProgress, input.getTopic())
+                            || (state != null && state.hasReadRange(input.getTopic())))) {
+                throw ProcessingException.createRefusal(
+                        "the task has buffered records of repartition stage " + input.getTopic()
+                                + ", which this version of the application does not buffer. Deploy the previous version, and"
+                                + " pause the producers until the input lag is 0 before you deploy this one");
             }
         }
     }
 
-    private boolean advanceIdleTime(Scheduler dueWork) {
-        long timeMs =
-                idleTime != null && isCaughtUp() ? idleTime.pollTimeMs(dueWork.findNextHandlerTimeMs()) : IdleTime.NONE;
-        if (timeMs != IdleTime.NONE
-                && timeMs > TimeJumpCheck.computeLimitMs(scope.getTime(), queries.getWorkerTimeMs(clock))) {
-            // This time has passed whichever clock is right.
-            timeMs = queries.getWorkerTimeMs(clock)
-                    - Objects.requireNonNull(application.maxIdleDelay()).toMillis();
-        }
-        if (timeMs <= (stageOrder == null ? scope.getTime().getStreamTimeMs() : stageOrder.findLatestTimeMs())) {
-            return false;
-        }
-        if (stageOrder == null) {
-            idleTargetMs = timeMs;
-        } else {
-            stageOrder.setIdleTimeMs(timeMs);
-        }
-        return true;
-    }
-
-    private boolean processSlice(MergeGroup group, Scheduler dueWork) {
-        // The clock is first read after the first step, because most calls on a worker with many tasks find no work.
-        long deadlineMs = Long.MAX_VALUE;
-        long units = 0;
-        long nextClockRead = 1;
-        while (units < SLICE_UNITS) {
-            long stepUnits = runStep(group, dueWork);
-            if (stepUnits == 0) {
-                break;
-            }
-            hasUndrainedWork = true;
-            units += stepUnits;
-            if (scope.isRemovalApplied() || scope.getAccess().isOverdue()) {
-                break;
-            }
-            if (units >= nextClockRead) {
-                long nowMs = clock.getMonotonicMs();
-                if (nowMs >= deadlineMs) {
-                    break;
-                }
-                deadlineMs = Math.min(deadlineMs, nowMs + SLICE_TIMEOUT_MS);
-                nextClockRead = Math.min(2 * units, units + UNITS_PER_CLOCK_READ);
-            }
-        }
-        return units > 0;
-    }
-
-    private long runStep(MergeGroup group, Scheduler dueWork) {
-        try {
-            if ((stageOrder != null && stageOrder.prepareDepths(dueWork)) || dueWork.runNextDue()) {
-                return 1;
-            }
-            if (idleTargetMs > scope.getTime().getStreamTimeMs()) {
-                dueWork.advanceTime(idleTargetMs);
-                return 1;
-            }
-            if (stageOrder != null) {
-                return stageOrder.runStep(
-                        group,
-                        dueWork,
-                        input -> sourceDrain.admitFirstRecord(input) ? processRecord(input, dueWork) : 0);
-            }
-            if (remainingVersions != null
-                    && remainingVersions.purgeVersion(scope.getTime().getStreamTimeMs())) {
-                return 1;
-            }
-            InputRunner<?, ?> input = queries.isDraining() && !group.isNeededToDrain() ? null : group.selectInput();
-            return input == null ? 0 : processRecord(input, dueWork);
-        } catch (PendingAnswerException e) {
-            group.beginWait(e, clock.getMonotonicMs());
-            return 0;
-        } finally {
-            scope.endStep();
-        }
-    }
-
-    /** Processes the input's first record, or first what its timestamp makes due. Returns the units of work done. */
-    private long processRecord(InputRunner<?, ?> input, Scheduler dueWork) {
-        tables.admitRecord(input);
-        InputQueue queue = input.getQueue();
-        long offset = queue.getFirstOffset();
-
-        int valueBytes = queue.getRecords().getValueLength(queue.getFirstIndex());
-        long previousTimeMs = scope.getTime().getStreamTimeMs();
-        input.getChecks().beginFirstRecord();
-        if (scope.getTime().getStreamTimeMs() > previousTimeMs
-                && dueWork.advanceTime(scope.getTime().getStreamTimeMs())) {
-            return 1;
-        }
-        scope.beginRecord(input.getChecks());
-        if (stageOrder != null || remainingVersions != null) {
-            boolean isMergedAtDepth1 = input.getMode() == InputMode.MERGED
-                    && !input.getChecks().isRepartitionStage()
-                    && scope.getTime().getClocks().getDepth() > 0;
-            scope.getTime()
-                    .setTieIndex(isMergedAtDepth1 ? scope.findInputIndex(input.getTopic()) : TaskTime.AFTER_ALL_INPUTS);
-        }
-        if (stageOrder != null) {
-            scope.getTime().getClocks().setCause(Set.of(input.getTopic()));
-            scope.getLookups().replaceCaller(scope.getLookups().getProcessor(input.getTopic()));
-        }
-        boolean isRemoved;
-        boolean isSample = queue.getPredictor().beginRecord();
-        if (isSample) {
-            scope.getTransaction().predictor = queue.getPredictor();
-        }
-        try {
-            isRemoved = input.processFirst();
-        } catch (ProcessingException | PendingAnswerException e) {
-            input.discardPreparedRecords();
-            scope.getTime().setStreamTimeMs(previousTimeMs);
-            throw e;
-        } finally {
-            scope.getTransaction().predictor = null;
-        }
-        if (isSample) {
-            queue.getPredictor().announceBatch();
-        }
-        scope.getTime().completeRecord();
-        processedCount++;
-        scope.setRemovalApplied(isRemoved);
-        if (stageOrder != null) {
-            sourceDrain.recordStageTimestamp(input, scope.getTime().getMaxStageTimestampMs());
-            recentRecords.add(new RecordId(input.getTopic(), scope.getPartition(), offset));
-        }
-        return computeUnits(valueBytes);
-    }
-
-    static long computeUnits(int valueBytes) {
-        return 1L + valueBytes / VALUE_BYTES_PER_UNIT;
+    private List<StageInput> listStageInputs() {
+        return order == null ? List.of() : order.listStageInputs();
     }
 
     /** Positions of topics that are no longer inputs are kept, so that adding one back repeats no record. */
-    private InputProgress getProgress() {
-        SortedMap<String, InputPosition> positions = new TreeMap<>(drainedProgress.positions());
-        for (InputRunner<?, ?> input : inputs) {
-            InputPosition position = input.getQueue().getPosition();
-            if (position.offset() != LogReader.EARLIEST) {
-                positions.put(input.getTopic(), position);
-            }
-        }
-        SortedMap<String, String> attributes = new TreeMap<>(drainedProgress.attributes());
-        scope.prepareSeal(attributes);
-        inputs.forEach(input -> StageOffsets.markRemovedStage(drainedProgress, input.getTopic(), attributes));
-        if (stageOrder != null) {
-            stageOrder.saveAttributes(attributes);
-        }
-        runners.forEach(input -> input.getChecks().saveAttributes(attributes));
-        inputs.forEach(input -> input.getQueue().saveAttributes(attributes));
-        return new InputProgress(
-                Collections.unmodifiableSortedMap(positions),
-                scope.getTime().getStreamTimeMs(),
-                drainedProgress.topicIds(),
-                Collections.unmodifiableSortedMap(attributes));
+    private SortedMap<String, InputPosition> getPositions() {
+        TreeMap<String, InputPosition> positions = new TreeMap<>();
+        inputs.forEach(input -> positions.put(input.getTopic(), input.getQueue().getPosition()));
+        listStageInputs().forEach(stage -> positions.put(stage.getRunner().getTopic(), stage.getPosition()));
+        positions.values().removeIf(position -> position.offset() == LogReader.EARLIEST);
+        drainedProgress.positions().forEach(positions::putIfAbsent);
+        return Collections.unmodifiableSortedMap(positions);
     }
 }

@@ -18,12 +18,12 @@ import dev.attest.api.WindowStore;
 import dev.attest.api.WindowedSet;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.log.Topics;
+import dev.attest.program.EventTimeState;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
-import dev.attest.runtime.Stall;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,19 +47,17 @@ final class TaskScope implements TaskContext {
     private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final Map<String, Handover> handoversByTopic = new HashMap<>();
-    private final LookupGraph lookups = new LookupGraph();
     private final List<String> inputTopics;
     private final TypedStores stores;
     private final TaskTime time;
+    private final LateRecords lateRecords;
     private final OutputPartitionCounts outputPartitionCounts;
     private final @Nullable StatePartitionCheck partitionCheck;
     private final RecordId auxiliaryId;
     private boolean isInAuxiliaryCall;
     private boolean isRemovalApplied;
     private @Nullable InputChecks currentInput;
-    private @Nullable SourceCalls sourceCalls;
-    private @Nullable Set<String> handlerLookups;
-    private @Nullable StageDepths stageDepths;
+    private Destination.@Nullable HeaderSource stageHeaders;
     private @Nullable Request<Long> brokerTimeRequest;
     private @Nullable PendingAnswerException brokerTimeWait;
     private @Nullable PendingAnswerException answeredWait;
@@ -73,7 +71,10 @@ final class TaskScope implements TaskContext {
         auxiliaryId = new RecordId("call:factory-or-reject-or-priority", context.partition(), 0);
         taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
         time = new TaskTime(context.progress(), transaction);
-        time.setOwnTimeCheck(() -> requireAttributes("an UNTIMED input's write to a store that expires"));
+        lateRecords = new LateRecords(
+                context.progress(),
+                transaction,
+                () -> Optional.ofNullable(currentInput).map(InputChecks::readFirstRecord));
         outputPartitionCounts = new OutputPartitionCounts(context);
         stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
         partitionCheck = application.partitionCheck() == null
@@ -88,13 +89,11 @@ final class TaskScope implements TaskContext {
 
     @Override
     public long getStreamTimeMs() {
-        getAccess().notifyUseListener();
         return time.getVisibleTimeMs();
     }
 
     @Override
     public long getWriteTimeMs() {
-        // A TrialCall may read this: it is at least the record's timestamp, which no overtaken record exceeds.
         return time.getWriteTimeMs();
     }
 
@@ -118,11 +117,7 @@ final class TaskScope implements TaskContext {
     }
 
     void addHandover(String topic, InputQueue handover) {
-        handover.setHandoverCheck(() -> {
-            getAccess().checkAccess();
-            requireAttributes("the handover of topic " + topic);
-        });
-        handover.setUseListener(getAccess()::notifyUseListener);
+        handover.setHandoverCheck(getAccess()::checkAccess);
         handover.setReplayedResults(new ReplayedResults(topic, context.progress(), transaction));
         if (handover.getExpectation() != null) {
             time.setReplayedInput(handover);
@@ -143,7 +138,6 @@ final class TaskScope implements TaskContext {
         String name = topic.resolveName(applicationId);
         for (Application.OutputBinding output : application.outputs()) {
             if (output.topic().resolveName(applicationId).equals(name)) {
-                lookups.recordOutput(name);
                 return outputs.openOutput(topic, createDestination(name, output.partitioning()));
             }
         }
@@ -173,14 +167,14 @@ final class TaskScope implements TaskContext {
 
     @Override
     public <K> Timers<K> getTimers(TimerSpec<K> spec) {
-        lookups.recordStore(spec.name());
+        recordLookup(spec);
         return stores.openTimers(spec);
     }
 
     @Override
     public <K, V> WindowStore<K, V> getWindowStore(WindowSpec<K, V> spec) {
-        lookups.recordStore(spec.name());
-        return stores.openWindowStore(spec);
+        recordLookup(spec);
+        return stores.openWindowStore(spec, lateRecords);
     }
 
     OutputPartitionCounts getOutputPartitionCounts() {
@@ -213,77 +207,36 @@ final class TaskScope implements TaskContext {
     }
 
     /** Marks the next step as the repetition of one that {@code wait} has ended. */
-    void resumeStep(PendingAnswerException wait) {
+    void resumeStep(@Nullable PendingAnswerException wait) {
         answeredWait = wait;
     }
 
     /** Follows each record and each due entry, whatever its outcome. */
     void endStep() {
         currentInput = null;
-        lookups.replaceCaller(null);
         answeredWait = null;
         time.endRecord();
     }
 
-    void setSourceCalls(SourceCalls calls) {
-        sourceCalls = calls;
-    }
-
-    void setStageDepths(StageDepths depths) {
-        stageDepths = depths;
-    }
-
-    LookupGraph getLookups() {
-        return lookups;
-    }
-
     private void recordLookup(StoreSpec store) {
-        lookups.recordStore(store.name());
-        if (handlerLookups != null) {
-            handlerLookups.add(store.name());
-        } else if (sourceCalls != null) {
-            sourceCalls.recordLookup(store.name(), currentInput);
-        }
+        getAccess().beginUse(EventTimeState.nameStore(store.name()));
     }
 
-    /** While {@code storeNames} is not null, it collects the lookups of a handler's factory, whose depth is unknown. */
-    void setHandlerLookups(@Nullable Set<String> storeNames) {
-        handlerLookups = storeNames;
+    boolean isInput(String topic) {
+        return inputTopics.contains(topic);
     }
 
-    /** Records that a handler of depth 0 uses {@code storeNames}. */
-    void recordHandlerLookups(Set<String> storeNames) {
-        if (sourceCalls != null) {
-            storeNames.forEach(sourceCalls::recordHandlerLookup);
-        }
+    void setStageHeaders(Destination.HeaderSource source) {
+        stageHeaders = source;
     }
 
-    /** See {@link SourceCalls#checkStageRecord}. */
-    void checkStageRecord(String topic, long timestampMs) {
-        if (sourceCalls != null) {
-            sourceCalls.checkStageRecord(topic, timestampMs, currentInput);
-        }
+    /** Returns null unless the stages are ordered. */
+    Destination.@Nullable HeaderSource findStageHeaders() {
+        return stageHeaders;
     }
 
-    /** Returns the index of {@code topic} among the declared inputs, or -1. */
-    int findInputIndex(String topic) {
-        return inputTopics.indexOf(topic);
-    }
-
-    /** Returns the origin of the current call's records in {@code topic}, or null without a {@link StageOrder}. */
-    @Nullable
-    StageOrigin findOrigin(String topic) {
-        StreamClocks clocks = time.getClocks();
-        return stageDepths == null
-                ? null
-                : stageDepths.assignSourceId(
-                        topic,
-                        StageOrigin.create(
-                                clocks.getDepth() + 1,
-                                getPartition(),
-                                currentInput == null ? 0 : currentInput.getInputId(),
-                                stageDepths.findLayoutId(),
-                                time.getDueTimeMs()));
+    LateRecords getLateRecords() {
+        return lateRecords;
     }
 
     boolean isRecordRepartitioned() {
@@ -299,16 +252,6 @@ final class TaskScope implements TaskContext {
     void requireCurrentSettings() {
         if (currentInput != null) {
             transaction.callInterruptibly(currentInput.getSettingsRefresh()::requireAnswer);
-        }
-    }
-
-    /** Ends the call until commits keep the attribute that {@code subject} needs. */
-    void requireAttributes(String subject) {
-        if (!context.queries().canCommitAttributes()) {
-            throw transaction.interruptCall(new PendingAnswerException(
-                    "feature level 2, which " + subject + " needs. See 'attest upgrade'",
-                    context.queries()::canCommitAttributes,
-                    Stall.Cause.UPGRADE_PENDING));
         }
     }
 
@@ -332,11 +275,12 @@ final class TaskScope implements TaskContext {
     void prepareSeal(Map<String, String> attributes) {
         for (StoreSpec store : application.stores()) {
             TaskTime.StoreTime storeTime = time.getStoreTime(store.name());
-            if (store instanceof WindowedSetSpec<?, ?> && storeTime.isOwn()) {
-                context.state().setExpiryTimeMs(store.name(), storeTime.getTimeMs());
+            if (store instanceof WindowedSetSpec<?, ?> && !storeTime.followsStreamTime()) {
+                context.state().setExpiryTimeMs(store.name(), storeTime.getPurgeTimeMs());
             }
         }
         time.saveAttributes(attributes);
+        lateRecords.saveAttribute(attributes);
         outputPartitionCounts.saveAttributes(attributes);
         // Keys that get state without the check would be missing from its evidence.
         attributes.remove(StatePartitionCheck.ATTRIBUTE_NAME);
@@ -386,14 +330,14 @@ final class TaskScope implements TaskContext {
     }
 
     /** Calls a user's factory. If it throws, the task halts. */
-    <T> T callFactory(Function<TaskContext, T> factory, String subject, LookupGraph.Caller caller) {
-        LookupGraph.Caller previous = lookups.replaceCaller(caller);
+    <T> T callFactory(Function<TaskContext, T> factory, String subject, String callerNode) {
+        getAccess().setFactoryNode(callerNode);
         try {
             return callReadOnly(
                     () -> Objects.requireNonNull(factory.apply(this), "the factory returned null"),
                     () -> "creating the " + subject);
         } finally {
-            lookups.replaceCaller(previous);
+            getAccess().setFactoryNode(null);
         }
     }
 

@@ -1,11 +1,13 @@
 package dev.attest.execution;
 
 import dev.attest.execution.ReplayExpectation.TimeBounds;
+import dev.attest.program.EventTimeState;
 import dev.attest.store.InputProgress;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task's stream time, and the times that the current record gives to the entries that expire. */
@@ -13,10 +15,6 @@ public final class TaskTime {
     /** A timestamp that leads the brokers' clock by more is invalid, as is a negative one. */
     public static final long MAX_LEAD_MS = 3_600_000;
 
-    /** The {@linkplain #getTieIndex tie index} of a call that follows the rows of its own time. */
-    static final int AFTER_ALL_INPUTS = Integer.MAX_VALUE;
-
-    private static final String TIE_ATTRIBUTE_NAME = "table-tie";
     private static final String ATTRIBUTE_PREFIX = "time:";
     private static final String PENDING_ATTRIBUTE_NAME = "pending-time";
     private static final String PENDING_VALUE_PREFIX = "1;";
@@ -24,41 +22,25 @@ public final class TaskTime {
 
     private final SortedMap<String, StoreTime> storeTimes = new TreeMap<>();
     private final @Nullable RecordTransaction transaction;
-    private final StreamClocks clocks;
-    private final QueryTimes queryTimes;
+    private long streamTimeMs;
+
+    /** The stream time of the current call in a job with ordered stages, whose operators each have their own. */
+    private long orderedTimeMs = NONE;
+
+    /** A time that an earlier release has deferred. It applies from the next timed record on. */
+    private final long pendingTimeMs;
+
     private boolean isRecordUntimed;
     private long untimedTimestampMs;
     private long minWriteTimeMs;
-    private boolean isDeferred;
-    private long maxStageTimestampMs = Long.MIN_VALUE;
-    private int tieIndex = AFTER_ALL_INPUTS;
-    private boolean isTieIndexSaved;
-
-    /** The {@link StageOrigin#dueTimeMs} of the current call's records. */
-    private long dueTimeMs;
-
-    /** The largest valid timestamp so far, while stream time is deferred. */
-    private long pendingTimeMs;
-
-    /** Like {@link #pendingTimeMs}, with the current record; 0 in a handler. */
-    private long minVisibleTimeMs;
-
-    /** See {@link #setRevertTimeMs}. */
-    private long revertTimeMs = NONE;
-
-    private Runnable ownTimeCheck = () -> {};
     private @Nullable InputQueue replayedInput;
 
     /** {@code transaction} is null for a read of committed state, which has no time of its own. */
     TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
         this.transaction = transaction;
-        clocks = new StreamClocks(progress.streamTimeMs());
-        queryTimes = new QueryTimes(progress);
-        String pending = progress.attributes().getOrDefault(PENDING_ATTRIBUTE_NAME, "");
-        if (pending.startsWith(PENDING_VALUE_PREFIX)) {
-            pendingTimeMs = Long.parseLong(pending.substring(PENDING_VALUE_PREFIX.length()));
-            minVisibleTimeMs = transaction == null ? pendingTimeMs : 0;
-        }
+        streamTimeMs = progress.streamTimeMs();
+        pendingTimeMs = parsePendingTimeMs(progress);
+
         progress.attributes().forEach((name, value) -> {
             if (name.startsWith(ATTRIBUTE_PREFIX)) {
                 getStoreTime(name.substring(ATTRIBUTE_PREFIX.length())).ownTimeMs = Long.parseLong(value);
@@ -66,9 +48,22 @@ public final class TaskTime {
         });
     }
 
-    /** {@code check} runs before a store gets its own time, and can throw to prevent that. */
-    void setOwnTimeCheck(Runnable check) {
-        ownTimeCheck = check;
+    static long parsePendingTimeMs(InputProgress progress) {
+        String pending = progress.attributes().getOrDefault(PENDING_ATTRIBUTE_NAME, "");
+        return pending.startsWith(PENDING_VALUE_PREFIX)
+                ? Long.parseLong(pending.substring(PENDING_VALUE_PREFIX.length()))
+                : 0;
+    }
+
+    /** Returns the times of a query, which reads each store as of the last call of its operator. */
+    static TaskTime readCommitted(InputProgress progress) {
+        TaskTime time = new TaskTime(progress, null);
+        EventTimeState state = EventTimeState.findInProgress(progress);
+        if (state != null) {
+            time.orderedTimeMs = 0;
+            state.getStoreKeys().forEach((name, key) -> time.getStoreTime(name).followOperator(key::getStreamTimeMs));
+        }
+        return time;
     }
 
     /** Applies the {@link TimeBounds} of the expectation of {@code input} until its replay ends. */
@@ -76,36 +71,14 @@ public final class TaskTime {
         replayedInput = input;
     }
 
-    StreamClocks getClocks() {
-        return clocks;
-    }
-
-    /** Gives each depth of a {@link StageOrder} its own stream time. See {@link QueryTimes#setMaxDepth}. */
-    void addDepths(int maxDepth, int maxSourceDepth, InputProgress progress) {
-        clocks.addDepths(maxDepth, progress);
-        queryTimes.setMaxDepth(maxDepth, maxSourceDepth);
-        pendingTimeMs = 0;
-    }
-
-    /** Without a {@link StageOrder}, continues from the time of the sources that a previous version's one had at depth 1. */
-    void removeDepths(InputProgress progress) {
-        StreamClocks former = StreamClocks.readDepths(progress);
-        clocks.retainHandlerTimes(former);
-        if (StageDepths.hasWaitingSources(progress)
-                && former.getMaxDepth() > 0
-                && pendingTimeMs == former.getTimeMs(0)) {
-            pendingTimeMs = former.getTimeMs(1);
-        }
-    }
-
-    /** Returns the stream time of the current depth. */
+    /** With ordered stages, this is the largest stream time of any operator. */
     long getStreamTimeMs() {
-        return clocks.getTimeMs(clocks.getDepth());
+        return streamTimeMs;
     }
 
     /** Returns the largest valid timestamp that has advanced any time of this task, or 0. */
     long getLatestTimeMs() {
-        long timeMs = Math.max(clocks.getTimeMs(0), pendingTimeMs);
+        long timeMs = Math.max(streamTimeMs, pendingTimeMs);
         for (StoreTime store : storeTimes.values()) {
             timeMs = Math.max(timeMs, store.ownTimeMs);
         }
@@ -113,20 +86,11 @@ public final class TaskTime {
     }
 
     void setStreamTimeMs(long timeMs) {
-        clocks.setTimeMs(timeMs);
+        streamTimeMs = timeMs;
     }
 
-    /** Sets the time to which {@link #revertStreamTime} returns. A negative {@code timeMs} forbids that. */
-    void setRevertTimeMs(long timeMs) {
-        revertTimeMs = timeMs;
-    }
-
-    /** Undoes the advance that made the current handler due, unless an earlier call has seen it. Returns whether it did. */
-    boolean revertStreamTime() {
-        if (revertTimeMs >= 0) {
-            setStreamTimeMs(revertTimeMs);
-        }
-        return revertTimeMs >= 0;
+    void raiseStreamTime(long timeMs) {
+        streamTimeMs = Math.max(streamTimeMs, timeMs);
     }
 
     long getWriteTimeMs() {
@@ -137,115 +101,47 @@ public final class TaskTime {
         minWriteTimeMs = Math.max(minWriteTimeMs, timeMs);
     }
 
-    /** From now on, records advance only the time that processors see. {@link StageTime} advances stream time. */
-    void deferStreamTime() {
-        isDeferred = true;
-    }
-
-    /** Reads the tie index of {@code progress} and saves it from now on, because a commit can precede a due handler. */
-    void restoreTieIndex(InputProgress progress) {
-        String value = progress.attributes().get(TIE_ATTRIBUTE_NAME);
-        tieIndex = value == null ? AFTER_ALL_INPUTS : Integer.parseInt(value);
-        isTieIndexSaved = true;
-    }
-
-    /**
-     * Returns the index of the first declared input whose rows of the write time follow the current call. A handler has the
-     * index of the record that has scheduled it for a past time, and 0 if stream time has advanced to it.
-     */
-    int getTieIndex() {
-        return tieIndex;
-    }
-
-    void setTieIndex(int index) {
-        tieIndex = index;
-    }
-
-    long getPendingTimeMs() {
-        return pendingTimeMs;
-    }
-
     /** Returns the stream time as user code sees it. */
     long getVisibleTimeMs() {
-        return Math.max(getStreamTimeMs(), minVisibleTimeMs);
+        return orderedTimeMs == NONE ? streamTimeMs : orderedTimeMs;
+    }
+
+    /** Gives the current call the stream time {@code timeMs}, whatever its record's timestamp and its input's mode are. */
+    void beginOrderedCall(long timeMs, boolean isUntimed) {
+        orderedTimeMs = timeMs;
+        isRecordUntimed = isUntimed;
     }
 
     void beginTimedRecord(long timestampMs) {
-        if (isDeferred) {
-            minVisibleTimeMs = Math.max(pendingTimeMs, timestampMs);
-        } else {
-            clocks.setTimeMs(Math.max(getStreamTimeMs(), Math.max(pendingTimeMs, timestampMs)));
-        }
-    }
-
-    /** Follows a record that has left its queue. */
-    void completeRecord() {
-        if (isDeferred) {
-            pendingTimeMs = minVisibleTimeMs;
+        if (orderedTimeMs == NONE) {
+            raiseStreamTime(Math.max(pendingTimeMs, timestampMs));
         }
     }
 
     void beginUntimedRecord(long timestampMs) {
-        isRecordUntimed = true;
+        isRecordUntimed |= orderedTimeMs == NONE;
         untimedTimestampMs = timestampMs;
         minWriteTimeMs = timestampMs;
-        minVisibleTimeMs = pendingTimeMs;
-    }
-
-    /** Returns the current record's timestamp if that is valid and does not advance stream time, and else 0. */
-    long getUntimedTimestampMs() {
-        return isRecordUntimed ? untimedTimestampMs : 0;
     }
 
     void beginRecordWithInvalidTimestamp(boolean isUntimed, long brokerTimeMs) {
-        isRecordUntimed = isUntimed;
+        isRecordUntimed |= isUntimed && orderedTimeMs == NONE;
         untimedTimestampMs = 0;
         minWriteTimeMs = brokerTimeMs;
-        minVisibleTimeMs = pendingTimeMs;
-    }
-
-    long getDueTimeMs() {
-        return dueTimeMs;
-    }
-
-    void setDueTimeMs(long timeMs) {
-        dueTimeMs = timeMs;
-    }
-
-    void recordStageTimestamp(long timestampMs) {
-        maxStageTimestampMs = Math.max(maxStageTimestampMs, timestampMs);
-    }
-
-    /** Returns the highest timestamp that the current step has written to a stage, or {@link Long#MIN_VALUE}. */
-    long getMaxStageTimestampMs() {
-        return maxStageTimestampMs;
     }
 
     void endRecord() {
-        maxStageTimestampMs = Long.MIN_VALUE;
-        dueTimeMs = 0;
-        clocks.setDepth(clocks.getMaxDepth());
+        orderedTimeMs = NONE;
         isRecordUntimed = false;
         minWriteTimeMs = 0;
-        minVisibleTimeMs = 0;
     }
 
     StoreTime getStoreTime(String storeName) {
-        return storeTimes.computeIfAbsent(storeName, StoreTime::new);
+        return storeTimes.computeIfAbsent(storeName, absent -> new StoreTime());
     }
 
     void saveAttributes(Map<String, String> attributes) {
-        clocks.saveAttribute(attributes);
-        if (isTieIndexSaved && tieIndex != AFTER_ALL_INPUTS) {
-            attributes.put(TIE_ATTRIBUTE_NAME, Integer.toString(tieIndex));
-        } else {
-            attributes.remove(TIE_ATTRIBUTE_NAME);
-        }
-        queryTimes.saveAttribute(clocks, attributes);
-        long latestMs = Math.max(pendingTimeMs, clocks.getTimeMs(0));
-        if (latestMs > getStreamTimeMs()) {
-            attributes.put(PENDING_ATTRIBUTE_NAME, PENDING_VALUE_PREFIX + latestMs);
-        } else {
+        if (pendingTimeMs <= streamTimeMs) {
             attributes.remove(PENDING_ATTRIBUTE_NAME);
         }
         storeTimes.forEach((name, time) -> {
@@ -261,30 +157,45 @@ public final class TaskTime {
      * advance its time.
      */
     final class StoreTime extends RecordTransaction.Participant {
-        private final String storeName;
         private long ownTimeMs = NONE;
         private long previousTimeMs;
+        private @Nullable LongSupplier operatorTimeMs;
+        private boolean isVersioned;
 
-        private StoreTime(String storeName) {
-            this.storeName = storeName;
+        /** In a job with ordered stages, {@code timeMs} gives the stream time of the store's operator. */
+        void followOperator(LongSupplier timeMs) {
+            operatorTimeMs = timeMs;
+        }
+
+        /** Each call reads a {@link VersionedTable} as of its own time. {@code timeMs} gives that of the slowest reader. */
+        void followReaders(LongSupplier timeMs) {
+            operatorTimeMs = timeMs;
+            isVersioned = true;
         }
 
         boolean isOwn() {
-            return ownTimeMs != NONE;
+            return ownTimeMs != NONE && !isVersioned;
+        }
+
+        boolean followsStreamTime() {
+            return !isOwn() && operatorTimeMs == null;
         }
 
         long getTimeMs() {
             if (isOwn()) {
                 return ownTimeMs;
             }
-            return transaction == null && queryTimes.hasDepth(storeName)
-                    ? Math.max(getStreamTimeMs(), queryTimes.getTimeMs(storeName))
-                    : getVisibleTimeMs();
+            return operatorTimeMs == null
+                    ? getVisibleTimeMs()
+                    : Math.max(getVisibleTimeMs(), operatorTimeMs.getAsLong());
         }
 
-        /** Returns the time by which an expired entry is invisible at every depth. */
+        /** Returns a time that no further call is below. */
         long getPurgeTimeMs() {
-            return isOwn() ? ownTimeMs : clocks.getTimeMs(clocks.getMaxDepth());
+            if (isOwn()) {
+                return ownTimeMs;
+            }
+            return operatorTimeMs == null ? streamTimeMs : operatorTimeMs.getAsLong();
         }
 
         /** Returns the time from which a new entry's window or time to live counts. */
@@ -294,15 +205,7 @@ public final class TaskTime {
 
         /** Returns the time as of which the current call sees the entries. A read changes no later call's view. */
         long getReadTimeMs() {
-            if (transaction != null && clocks.getMaxDepth() > 0) {
-                queryTimes.recordRead(storeName, clocks.getDepth());
-            }
             return isOwn() && transaction != null ? Math.max(ownTimeMs, getCallTimeMs()) : getTimeMs();
-        }
-
-        /** Like {@link #getReadTimeMs}, for a {@link VersionedTable}, which an untimed record reads as of its timestamp. */
-        long getVersionReadTimeMs() {
-            return Math.max(getReadTimeMs(), getUntimedTimestampMs());
         }
 
         TimeBounds getReplayBounds() {
@@ -316,12 +219,6 @@ public final class TaskTime {
 
         /** Own time starts below stream time only if {@code isEmpty}, so that no expired entry returns. */
         void beginWrite(boolean isEmpty) {
-            if (startsOwnTime()) {
-                ownTimeCheck.run();
-            }
-            if (clocks.getMaxDepth() > 0) {
-                queryTimes.recordWrite(storeName, clocks.getDepth());
-            }
             if ((isRecordUntimed || isOwn()) && getCallTimeMs() > ownTimeMs) {
                 Objects.requireNonNull(transaction, "committed state is read-only")
                         .enlist(this);

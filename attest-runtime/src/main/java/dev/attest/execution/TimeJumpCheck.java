@@ -45,6 +45,11 @@ final class TimeJumpCheck {
                 : Math.max(latestMs, workerLimitMs);
     }
 
+    /** Returns the time {@code delayMs} before {@code brokerTimeMs} or, if that must wait, one that has passed by either clock. */
+    static long limitIdleTimeMs(long brokerTimeMs, long delayMs, TaskTime time, long workerTimeMs) {
+        return (brokerTimeMs - delayMs > computeLimitMs(time, workerTimeMs) ? workerTimeMs : brokerTimeMs) - delayMs;
+    }
+
     /** Returns whether {@code timestampMs}, which is valid by the brokers' clock, must wait. */
     boolean isDisputed(long timestampMs) {
         if (timestampMs > limitMs || limitMs == Long.MAX_VALUE) {

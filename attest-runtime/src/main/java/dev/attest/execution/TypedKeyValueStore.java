@@ -71,6 +71,7 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     }
 
     private Stream<Map.Entry<K, V>> scanRange(byte[] from, byte @Nullable [] to) {
+        keys.beginUse();
         Runnable accessCheck = access.createCallCheck();
         return scans.streamRange(
                 entries,

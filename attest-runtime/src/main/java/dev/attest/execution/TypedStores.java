@@ -4,6 +4,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.WindowSpec;
+import dev.attest.program.EventTimeState;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.time.Duration;
@@ -62,31 +63,31 @@ final class TypedStores {
                 access);
     }
 
+    /** The purge of a {@link VersionedTable} bypasses its versions, because it follows the slowest reader. */
     ExpiryPurge openPurge(KeyValueSpec<?, ?> spec, Duration timeToLive) {
         return new ExpiryPurge(
-                getEntries(StoreLayout.getName(spec)),
-                getEntries(StoreLayout.getExpiryIndexName(spec)),
+                keyValueStores.apply(StoreLayout.getName(spec)),
+                keyValueStores.apply(StoreLayout.getExpiryIndexName(spec)),
                 timeToLive.toMillis());
     }
 
     <K> TypedTimers<K> openTimers(TimerSpec<K> spec) {
-        return new TypedTimers<>(
-                getEntries(StoreLayout.getName(spec)),
-                bind(spec, spec.keySerde()),
-                time.getClocks().getHandlerClock(spec.name()));
+        return new TypedTimers<>(getEntries(StoreLayout.getName(spec)), bind(spec, spec.keySerde()));
     }
 
-    <K, V> TypedWindowStore<K, V> openWindowStore(WindowSpec<K, V> spec) {
+    <K, V> TypedWindowStore<K, V> openWindowStore(WindowSpec<K, V> spec, TypedWindowStore.LateListener lateListener) {
         return new TypedWindowStore<>(
                 getEntries(StoreLayout.getName(spec)),
                 bind(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 spec,
-                time.getClocks().getHandlerClock(spec.name()));
+                time.getStoreTime(spec.name()),
+                lateListener);
     }
 
     <T> StoreCodec<T> bind(StoreSpec spec, Serde<T> serde) {
-        return new StoreCodec<>(applicationId + "-" + spec.name(), serde, access);
+        return new StoreCodec<>(
+                applicationId + "-" + spec.name(), EventTimeState.nameStore(spec.name()), serde, access);
     }
 
     /** Returns the declared definition, or throws {@link IllegalArgumentException}. */

@@ -10,23 +10,19 @@ final class TypedTimers<K> implements Timers<K> {
 
     private final KeyValueBuffer queue;
     private final StoreCodec<K> keys;
-    private final StreamClocks.HandlerClock clock;
 
-    TypedTimers(KeyValueBuffer queue, StoreCodec<K> keys, StreamClocks.HandlerClock clock) {
-        this.clock = clock;
+    TypedTimers(KeyValueBuffer queue, StoreCodec<K> keys) {
         this.queue = queue;
         this.keys = keys;
     }
 
     @Override
     public void schedule(K key, long timeMs) {
-        clock.beginWrite();
         queue.put(encodeTimer(key, timeMs), NO_VALUE);
     }
 
     @Override
     public void cancel(K key, long timeMs) {
-        clock.beginWrite();
         queue.delete(encodeTimer(key, timeMs));
     }
 

@@ -5,50 +5,74 @@ import dev.attest.api.WindowHandler;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowStore;
 import dev.attest.store.KeyValueBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link WindowStore} as the entries of a {@link DueQueue}, each under the time at which its window closes. */
 final class TypedWindowStore<K, V> implements WindowStore<K, V> {
+    /** Receives each update that has missed a window. */
+    interface LateListener {
+        /** For committed state, which is never updated. */
+        LateListener NONE = new LateListener() {};
+
+        default <K> void onLateUpdate(WindowSpec<K, ?> windows, K key, long timestampMs, List<Window> closedWindows) {}
+    }
+
     private final KeyValueBuffer queue;
     private final StoreCodec<K> keys;
     private final StoreCodec<V> values;
     private final long sizeMs;
     private final long advanceMs;
     private final long graceMs;
-    private final StreamClocks.HandlerClock clock;
+    private final WindowSpec<K, V> spec;
+    private final TaskTime.StoreTime time;
+    private final LateListener lateListener;
 
     TypedWindowStore(
             KeyValueBuffer queue,
             StoreCodec<K> keys,
             StoreCodec<V> values,
             WindowSpec<K, V> spec,
-            StreamClocks.HandlerClock clock) {
+            TaskTime.StoreTime time,
+            LateListener lateListener) {
         this.queue = queue;
         this.keys = keys;
         this.values = values;
         sizeMs = spec.size().toMillis();
         advanceMs = spec.advance().toMillis();
         graceMs = spec.grace().toMillis();
-        this.clock = clock;
+        this.spec = spec;
+        this.time = time;
+        this.lateListener = lateListener;
     }
 
     @Override
     public boolean update(K key, long timestampMs, Supplier<V> initialValue, UnaryOperator<V> updater) {
         byte[] keyBytes = keys.encode(key);
-        clock.beginWrite();
-        boolean isUpdated = false;
-        for (long startMs = timestampMs - Math.floorMod(timestampMs, advanceMs);
-                startMs >= 0 && startMs > timestampMs - sizeMs && getCloseMs(startMs) > clock.getHandlerTimeMs();
+        long lastStartMs = timestampMs < 0 ? -1 : timestampMs - timestampMs % advanceMs;
+        long minStartMs = Math.max(sizeMs - 1, timestampMs) - sizeMs + 1;
+        long startMs = lastStartMs;
+        for (long timeMs = time.getTimeMs();
+                startMs >= minStartMs && getCloseMs(startMs) > timeMs;
                 startMs -= advanceMs) {
             byte[] queueKey = TimePrefix.prepend(getCloseMs(startMs), keyBytes);
             V value = readValue(queueKey);
             queue.put(queueKey, values.encode(updater.apply(value == null ? initialValue.get() : value)));
-            isUpdated = true;
         }
-        return isUpdated;
+        if (startMs >= minStartMs || timestampMs < 0) {
+            lateListener.onLateUpdate(spec, key, timestampMs, listWindows(startMs, minStartMs));
+        }
+        return startMs != lastStartMs;
+    }
+
+    private List<Window> listWindows(long maxStartMs, long minStartMs) {
+        return LongStream.iterate(maxStartMs, startMs -> startMs >= minStartMs, startMs -> startMs - advanceMs)
+                .mapToObj(startMs -> new Window(startMs, startMs + sizeMs))
+                .toList();
     }
 
     @Override
@@ -59,7 +83,6 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
     /** Removes a due window and passes it to {@code handler}. */
     void closeWindow(byte[] queueKey, WindowHandler<K, V> handler) throws Exception {
         V value = Objects.requireNonNull(readValue(queueKey));
-        clock.beginWrite();
         queue.delete(queueKey);
         long endMs = TimePrefix.getTimeMs(queueKey) - graceMs;
         handler.onClose(keys.decode(TimePrefix.getPayload(queueKey)), new Window(endMs - sizeMs, endMs), value);

@@ -1,67 +1,38 @@
 package dev.attest.execution;
 
-import dev.attest.api.Application;
 import dev.attest.api.InputMode;
-import dev.attest.api.KeyValueSpec;
 import dev.attest.execution.RowVersions.Version;
-import dev.attest.program.ExecutionContext;
+import dev.attest.program.OrderKey;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store of merged {@code materialize} inputs, as of each call's time. Those inputs can run any distance ahead of a higher
- * {@linkplain StreamClocks depth}, so the rows that they replace are kept until every depth has reached their time
- * ({@code journal/store-shared-by-depths.md}).
+ * The store of {@code materialize} sources, as of each call's key. Those sources can run any distance ahead of a reader, so the
+ * rows that they replace are kept until every reader has passed them.
  */
 final class VersionedTable implements KeyValueBuffer {
+    /** The key of the current call, that of the table's latest record, and the lowest of any further reader. */
+    record Keys(Supplier<OrderKey> call, Supplier<OrderKey> table, Supplier<OrderKey> minReader) {}
+
     private final long tableId;
     private final KeyValueBuffer rows;
     private final RowVersions versions;
     private final List<InputRunner<?, ?>> inputs;
-    private final TaskTime time;
-    private final int firstInputIndex;
+    private final Keys keys;
 
-    VersionedTable(String storeName, List<InputRunner<?, ?>> inputs, RowVersions versions, TaskScope scope) {
-        tableId = RowVersions.computeTableId(storeName);
-        rows = scope.getEntries(storeName);
+    VersionedTable(
+            String storeName, KeyValueBuffer rows, List<InputRunner<?, ?>> inputs, RowVersions versions, Keys keys) {
+        tableId = BufferKeys.computeId(storeName);
+        this.rows = rows;
         this.versions = versions;
         this.inputs = inputs;
-        time = scope.getTime();
-        firstInputIndex = scope.findInputIndex(inputs.get(0).getTopic());
-    }
-
-    /** Versions the store of each merged {@code materialize} input among {@code sources}, and returns the replaced rows. */
-    static RowVersions addTables(List<InputRunner<?, ?>> sources, TaskScope scope, ExecutionContext context) {
-        RowVersions versions = new RowVersions(
-                context.state().getKeyValueStore(StageBuffer.DEFINITION.name()), scope.getTransaction());
-        Map<String, List<InputRunner<?, ?>>> inputsByStore = new LinkedHashMap<>();
-        for (InputRunner<?, ?> source : sources) {
-            KeyValueSpec<?, ?> table = source.getBinding().findMaterializedStore();
-            if (table != null && source.getMode() == InputMode.MERGED) {
-                scope.getLookups().excludeStore(table.name());
-                inputsByStore
-                        .computeIfAbsent(StoreLayout.getName(table), name -> new ArrayList<>())
-                        .add(source);
-            }
-        }
-        inputsByStore.forEach((name, inputs) ->
-                scope.getStores().addVersionedTable(name, new VersionedTable(name, inputs, versions, scope)));
-        if (!inputsByStore.isEmpty()) {
-            scope.getTime().restoreTieIndex(context.progress());
-        }
-        return versions;
-    }
-
-    static boolean hasMergedTable(Application application) {
-        return application.inputs().stream()
-                .anyMatch(input -> input.mode() == InputMode.MERGED && input.findMaterializedStore() != null);
+        this.keys = keys;
     }
 
     @Override
@@ -82,7 +53,7 @@ final class VersionedTable implements KeyValueBuffer {
         byte[] key = versions.findFirstKey(tableId, from, endKey);
         long byteCount = 0;
         for (int count = 0; key != null && count < limit && byteCount < ScanPage.MAX_BYTES; count++) {
-            Version version = versions.findVersion(tableId, key, getReadTimeMs());
+            Version version = versions.findVersion(tableId, key, keys.call().get());
             byte[] value = version == null ? null : version.value();
             if (value != null) {
                 entries.put(key, Arrays.copyOf(value, Math.min(value.length, maxValueBytes)));
@@ -132,26 +103,19 @@ final class VersionedTable implements KeyValueBuffer {
         InputRunner<?, ?> input = findCallingInput();
         Version version = input == null ? findVersion(key) : null;
         if (version != null) {
-            versions.replaceVersion(tableId, key, new Version(version.endTimeMs(), value));
+            versions.replaceVersion(tableId, key, new Version(version.endKey(), value));
             return;
         }
-        if (input != null) {
-            retainRow(key, input.getQueue().getFirstTimestampMs());
+        // The rows of a priority input are visible whatever their timestamps are.
+        if (input != null
+                && input.getMode() != InputMode.PRIORITY
+                && keys.minReader().get().isBefore(keys.call().get())) {
+            versions.addVersion(tableId, key, new Version(keys.call().get(), rows.get(key)));
         }
         if (value == null) {
             rows.delete(key);
         } else {
             rows.put(key, value);
-        }
-    }
-
-    /** As in a merge, a record follows the table's earlier ones, and only those if its timestamp is invalid. */
-    private void retainRow(byte[] key, long timestampMs) {
-        long endTimeMs =
-                Math.max(versions.getLatestTimeMs(tableId), timestampMs <= time.getStreamTimeMs() ? timestampMs : 0);
-        StreamClocks clocks = time.getClocks();
-        if (endTimeMs > clocks.getTimeMs(clocks.getMaxDepth())) {
-            versions.addVersion(tableId, key, new Version(endTimeMs, rows.get(key)));
         }
     }
 
@@ -165,15 +129,10 @@ final class VersionedTable implements KeyValueBuffer {
     }
 
     private @Nullable Version findVersion(byte[] key) {
-        return isCallBehind() ? versions.findVersion(tableId, key, getReadTimeMs()) : null;
+        return isCallBehind() ? versions.findVersion(tableId, key, keys.call().get()) : null;
     }
 
     private boolean isCallBehind() {
-        return versions.getLatestTimeMs(tableId) > getReadTimeMs();
-    }
-
-    /** Excludes the rows of the write time if a merge would process them after the current call. */
-    private long getReadTimeMs() {
-        return time.getWriteTimeMs() - (time.getTieIndex() <= firstInputIndex ? 1 : 0);
+        return keys.call().get().isBefore(keys.table().get());
     }
 }

@@ -110,7 +110,9 @@ public final class RunningWorkerProbe implements AutoCloseable {
             cursor = reader.openCursor(partition, new InputPosition(position, -1), scheduling::wake);
         }
         for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
-            batch.records().forEach(record -> addHeartbeat(record.value(), record.offset() >= range.end()));
+            batch.records().stream()
+                    .filter(record -> record.key() == null)
+                    .forEach(record -> addHeartbeat(record.value(), record.offset() >= range.end()));
             position = batch.next().offset();
         }
     }

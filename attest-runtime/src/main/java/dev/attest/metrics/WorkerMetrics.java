@@ -3,6 +3,7 @@ package dev.attest.metrics;
 import dev.attest.commit.CommitPhase;
 import dev.attest.log.Traffic;
 import dev.attest.program.FailurePolicy;
+import dev.attest.program.RecordCounts;
 import dev.attest.runtime.Stall;
 import dev.attest.store.TransferProgress;
 import dev.attest.task.CopyReport;
@@ -53,6 +54,8 @@ public final class WorkerMetrics implements WorkerListener {
     private final Counter wipeCount;
     private final Counter failureCount;
     private final Counter truncationCount;
+    private final Counter lateCount;
+    private final Counter delayedCount;
     private final Map<Integer, List<Meter>> taskMeters = new ConcurrentHashMap<>();
     private final Set<Integer> wipedPartitions = ConcurrentHashMap.newKeySet();
     private @Nullable Supplier<WorkerStatus> statusSource;
@@ -74,6 +77,8 @@ public final class WorkerMetrics implements WorkerListener {
         wipeCount = registry.counter("attest.wipes");
         failureCount = registry.counter("attest.record.failures");
         truncationCount = registry.counter("attest.changelog.truncations");
+        lateCount = registry.counter("attest.records.late");
+        delayedCount = registry.counter("attest.records.delayed");
         // An alert on an increase needs the series to exist before the first event.
         getVerdictCounter(Verdict.Kind.REBUILD, true);
         Stream.of(true, false).forEach(this::getTransferCounter);
@@ -182,6 +187,12 @@ public final class WorkerMetrics implements WorkerListener {
     @Override
     public void onSessionEnd(UUID sessionId, String reason) {
         sessionEndCount.increment();
+    }
+
+    @Override
+    public void onRecordCounts(RecordCounts increase) {
+        lateCount.increment((double) increase.lateCount());
+        delayedCount.increment((double) increase.delayedCount());
     }
 
     @Override

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +127,7 @@ public final class ClusterStatusReader {
             while (position < range.end() || !hasAllHeartbeats(Clock.SYSTEM.getMonotonicMs() - backlogReadMs)) {
                 waitForRecords(topics.getHeartbeat(), startMs);
                 for (Cursor.Batch batch = cursor.poll(); batch != null; batch = cursor.poll()) {
-                    batch.records().forEach(record -> addHeartbeat(record.value(), record.offset() >= range.end()));
+                    batch.records().forEach(record -> addHeartbeat(record, record.offset() >= range.end()));
                     backlogReadMs = position < range.end() ? Clock.SYSTEM.getMonotonicMs() : backlogReadMs;
                     position = batch.next().offset();
                 }
@@ -143,10 +144,13 @@ public final class ClusterStatusReader {
         }
     }
 
-    private void addHeartbeat(byte @Nullable [] value, boolean isNew) {
+    private void addHeartbeat(ConsumerRecord<byte[], byte[]> record, boolean isNew) {
+        if (record.key() != null) {
+            return;
+        }
         Heartbeat heartbeat;
         try {
-            heartbeat = Heartbeat.decode(value);
+            heartbeat = Heartbeat.decode(record.value());
         } catch (CorruptionException e) {
             // The coordinator skips it too, and logs it.
             return;

@@ -14,6 +14,7 @@ import dev.attest.store.UnsupportedFormatException;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -37,6 +38,10 @@ public final class PlacementActor implements Actor, AutoCloseable {
 
         /** Skips a probe of the broker's clock, and a sender below the feature level, which can run no task. */
         void readHeartbeat(ConsumerRecord<byte[], byte[]> record, long nowMs) {
+            if (record.key() != null) {
+                keyedRecordListener.accept(record);
+                return;
+            }
             byte[] value = record.value();
             if (value == null
                     || (value.length > 0
@@ -86,12 +91,15 @@ public final class PlacementActor implements Actor, AutoCloseable {
 
     private final MembershipContext context;
     private final HeartbeatSender sender;
+    private final Consumer<ConsumerRecord<byte[], byte[]>> keyedRecordListener;
     private final Election election;
     private @Nullable Observer observer;
     private boolean isAwaitingHandover;
     private volatile int unprotectedTaskCount = -1;
 
-    public PlacementActor(MembershipContext context) {
+    /** While this worker reads heartbeats, {@code keyedRecordListener} gets the other records of their partition. */
+    public PlacementActor(MembershipContext context, Consumer<ConsumerRecord<byte[], byte[]>> keyedRecordListener) {
+        this.keyedRecordListener = keyedRecordListener;
         this.context = context;
         sender = new HeartbeatSender(context);
         election = new Election(context);
@@ -115,6 +123,10 @@ public final class PlacementActor implements Actor, AutoCloseable {
         unprotectedTaskCount =
                 observer != null && election.hasLease(nowMs) ? observer.coordinator.getUnprotectedTaskCount() : -1;
         return Math.min(delayMs, sender.sendIfDue(context.clock().getMonotonicMs(), election));
+    }
+
+    public boolean isCoordinator() {
+        return election.hasLease(context.clock().getMonotonicMs());
     }
 
     /** Returns the live workers, or null unless this worker is the coordinator and has read recent heartbeats. */

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * staged effects are exactly those of the input before the staged positions. One thread calls it.
  */
 public interface Execution extends AutoCloseable {
-    /** The outputs and the input progress that belong with the write buffer's open layer. */
-    record Staged(Collection<ProducerRecord<byte[], byte[]>> outputs, InputProgress progress) {}
+    /** What belongs with the write buffer's open layer. {@code report} is null without an ordered stage. */
+    record Staged(
+            Collection<ProducerRecord<byte[], byte[]>> outputs,
+            InputProgress progress,
+            @Nullable TimeReport report) {}
 
     /**
      * Processes a slice of the available input, about a millisecond of work, and returns whether it did any.

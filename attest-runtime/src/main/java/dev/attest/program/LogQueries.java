@@ -2,11 +2,9 @@ package dev.attest.program;
 
 import dev.attest.api.Partitioner;
 import dev.attest.log.LogDescription;
-import dev.attest.log.PublishedOffset;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
-import java.util.List;
-import java.util.Map;
+import dev.attest.store.FeatureLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +25,22 @@ public interface LogQueries {
         return false;
     }
 
+    default Watermarks getWatermarks() {
+        return Watermarks.NONE;
+    }
+
+    default FeatureLevel getFeatureLevel() {
+        return FeatureLevel.LATEST;
+    }
+
+    /** Schedules a step of the task at most {@code delayMs} from now. It applies only until the next step. */
+    default void scheduleWakeup(long delayMs) {}
+
+    /** Returns how many bytes of one ordered stage's waiting records the task may keep in memory. It can change. */
+    default long getStageBufferBytes() {
+        return 1 << 20;
+    }
+
     /** Returns the latest description of the topics, of which {@code initial} is an earlier one. */
     default LogDescription getLatestDescription(LogDescription initial) {
         return initial;
@@ -34,11 +48,6 @@ public interface LogQueries {
 
     /** Succeeds once {@link #getLatestDescription} is newer than this call. */
     Request<Boolean> refreshDescription();
-
-    /** Returns whether commits keep the task's attributes, which they do from feature level 2 on. */
-    default boolean canCommitAttributes() {
-        return true;
-    }
 
     /** Succeeds only if {@code topic} still has {@code partitionCount} partitions. Otherwise all tasks are about to halt. */
     Request<Boolean> confirmPartitionCount(String topic, int partitionCount);
@@ -48,17 +57,6 @@ public interface LogQueries {
      * record with {@code barrierValue}, or, if that is null, the end offset from a leader that its followers confirm.
      */
     Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue);
-
-    /** Gives the end offset of every partition of {@code inputs}. */
-    Request<Map<TopicPartition, Long>> requestEndOffsets(List<String> inputs);
-
-    /** Gives positions in {@code inputs} that the tasks have committed. They can be old, and some can be missing. */
-    Request<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets(List<String> inputs);
-
-    /** Returns the limit that all tasks of a worker share while it {@link #isDraining}. */
-    default DrainLimit getDrainLimit() {
-        return new DrainLimit();
-    }
 
     /** Once this succeeds, no query skips the task {@code partition} because it has reported {@code hash}. */
     Request<Boolean> revokePartitioner(int partition, Partitioner hash);

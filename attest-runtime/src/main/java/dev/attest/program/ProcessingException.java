@@ -19,6 +19,11 @@ public final class ProcessingException extends RuntimeException {
         this.record = record;
     }
 
+    /** Halts the task until another version of the application runs. */
+    public static ProcessingException createRefusal(String reason) {
+        return new ProcessingException(reason, new IllegalStateException(reason));
+    }
+
     /** Returns a description of bounded length, since a message can quote a whole record. */
     public static String describeCause(Throwable cause) {
         String text = cause.toString();

@@ -21,6 +21,10 @@ public interface Program {
     /** Returns the outputs in which a task writes only to its own partition, if they have one partition per task. */
     List<String> listPartitionPreservingOutputs();
 
+    default boolean hasOrderedStages() {
+        return false;
+    }
+
     /** Returns the lowest feature level at which tasks can run. A starting worker raises the level to it, or is refused. */
     default FeatureLevel getMinFeatureLevel() {
         return FeatureLevel.MINIMUM;

@@ -12,7 +12,6 @@ import dev.attest.log.GapCheck;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
-import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import java.util.ArrayList;
@@ -136,9 +135,7 @@ public final class EvidenceWriter {
                 .positions()
                 .forEach((topic, position) -> offsets.put(
                         new TopicPartition(topic, changelog.partition()),
-                        new PublishedOffset(
-                                position.offset(),
-                                metadata + StageOffsets.formatMetadataSuffix(commit.progress(), topic))));
+                        new PublishedOffset(position.offset(), metadata)));
         // A topic that a rollback has removed can be deleted, and Kafka would then refuse the request.
         Agreement agreement = control.getAgreement();
         offsets.keySet().removeIf(input -> agreement != null && agreement.hasRemovedTopic(input.topic()));

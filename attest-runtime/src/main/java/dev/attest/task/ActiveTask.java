@@ -16,6 +16,7 @@ import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.Program;
+import dev.attest.program.RecordCounts;
 import dev.attest.protocol.AcquisitionTrace;
 import dev.attest.protocol.Backpressure;
 import dev.attest.protocol.EvidenceWriter;
@@ -34,6 +35,7 @@ import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreException;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
+import dev.attest.watermark.TaskWatermarks;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,7 @@ final class ActiveTask implements Participant {
     private final TaskStore store;
     private final WriteBuffer buffer;
     private final Execution execution;
+    private final TaskWatermarks watermarks;
     private final FailedRecords failures;
     private final TopicPartition changelog;
     private final ChangelogRepair repair;
@@ -89,6 +92,7 @@ final class ActiveTask implements Participant {
     private boolean isWaitingForThread;
     private long enlistedBytes;
     private long sealedBytes;
+    private RecordCounts committedCounts;
 
     ActiveTask(
             VerifiedState state,
@@ -142,6 +146,7 @@ final class ActiveTask implements Participant {
         Program program = context.program()
                 .retainDeadLetterTopic(agreement.getDefinition().topics().keySet());
         inputIds = InputTopicIds.getIds(program.getTopics().inputs(), progress, state.getDescription());
+        watermarks = context.queries().openWatermarks(changelog.partition(), claim.getClaimOffset(), host);
         execution = program.withStores(
                         Stream.concat(agreement.getDefinition().stores().values().stream(), internalStores.stream())
                                 .toList())
@@ -157,9 +162,11 @@ final class ActiveTask implements Participant {
                                 .bind(
                                         host,
                                         /* isDryRun= */ false,
-                                        new CandidateSetClient(changelog.partition(), agreement, context, host))));
+                                        new CandidateSetClient(changelog.partition(), agreement, context, host),
+                                        watermarks)));
         producerIds = new ProducerIdPublisher(
                 changelog.partition(), context.monitor().getChangelog().id(), context.ownership());
+        committedCounts = RecordCounts.fromProgress(progress);
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
     }
@@ -318,8 +325,12 @@ final class ActiveTask implements Participant {
         return !isEnlisted;
     }
 
+    private boolean needsCommit() {
+        return execution.hasStagedProgress() || watermarks.hasUnreportedProbe();
+    }
+
     private void enlistStagedWork() {
-        if (!isAbandoned && execution.hasStagedProgress()) {
+        if (!isAbandoned && needsCommit()) {
             long stagedBytes = buffer.getOpenBytes() + execution.getStagedOutputBytes();
             host.getCommitCycle().enlist(this, stagedBytes - enlistedBytes);
             enlistedBytes = stagedBytes;
@@ -369,7 +380,7 @@ final class ActiveTask implements Participant {
         enlistedBytes = 0;
         boolean isForRepair = isEnlistedForRepair;
         isEnlistedForRepair = false;
-        if (isAbandoned || claim.getSession().hasEnded() || !(isForRepair || execution.hasStagedProgress())) {
+        if (isAbandoned || claim.getSession().hasEnded() || !(isForRepair || needsCommit())) {
             return null;
         }
         try {
@@ -385,6 +396,7 @@ final class ActiveTask implements Participant {
                 FeatureLevel sealLevel = context.ownership().control().getFeatureLevel();
                 hasSealedTimeline = sealLevel.isAtLeast(FeatureLevel.LEVEL_4);
                 outputs = staged.outputs();
+                watermarks.sealReport(staged.report());
                 record = buffer.seal(
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
@@ -443,6 +455,9 @@ final class ActiveTask implements Participant {
         CommitPoint parent = isStoreUsable ? store.getLastCommit() : null;
         if (parent == null || record.offset() > parent.offset()) {
             applyCommit(record);
+            watermarks.publishReport();
+            reportRecordCounts(
+                    RecordCounts.fromProgress(record.record().getHeader().progress()));
             return;
         }
         // The record waits for the publication: a checkpoint of it would hide the gap from the next verification.
@@ -453,6 +468,16 @@ final class ActiveTask implements Participant {
                         + record.offset());
         lostTail = new LostTail(record, Halt.publish(changelog.partition(), fault, context, host));
         host.scheduleStep(0);
+    }
+
+    private void reportRecordCounts(RecordCounts counts) {
+        if (!counts.equals(committedCounts)) {
+            context.listener()
+                    .onRecordCounts(new RecordCounts(
+                            counts.lateCount() - committedCounts.lateCount(),
+                            counts.delayedCount() - committedCounts.delayedCount()));
+            committedCounts = counts;
+        }
     }
 
     private void applyCommit(CommittedRecord record) {
@@ -486,6 +511,7 @@ final class ActiveTask implements Participant {
         migration.close();
         chainMonitor.close();
         execution.close();
+        watermarks.close();
         if (isStoreUsable) {
             buffer.discardOpenLayer();
         }

@@ -5,6 +5,7 @@ import dev.attest.log.PackedRecords;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.PartitionerCandidates;
+import dev.attest.program.Watermarks;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.InputProgress;
@@ -54,7 +55,7 @@ final class DryRun implements DiscardableCall {
                 context.monitor().getDescription(),
                 context.clock(),
                 host::wake,
-                context.queries().bind(host, /* isDryRun= */ true, PartitionerCandidates.UNCHECKED)));
+                context.queries().bind(host, /* isDryRun= */ true, PartitionerCandidates.UNCHECKED, Watermarks.NONE)));
     }
 
     /** Processes input for one step, and returns whether the run is complete. It needs a record. */

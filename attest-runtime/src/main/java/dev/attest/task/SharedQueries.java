@@ -8,16 +8,18 @@ import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
-import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
-import dev.attest.program.DrainLimit;
 import dev.attest.program.LogQueries;
 import dev.attest.program.PartitionerCandidates;
+import dev.attest.program.Watermarks;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.MajorityClock;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.SharedCall;
-import java.util.List;
+import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.FeatureLevel;
+import dev.attest.watermark.TaskWatermarks;
+import dev.attest.watermark.WatermarkMailbox;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,12 +36,13 @@ public final class SharedQueries {
     private final ControlWriter control;
     private final BrokerClock brokerClock;
     private final MajorityClock majorityClock;
-    private final DrainLimit drainLimit = new DrainLimit();
+    private final WatermarkMailbox mailbox = new WatermarkMailbox();
+    private final long stageBufferBytes;
     private volatile boolean isDraining;
     private final Map<TopicSize, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
-    private final Map<List<String>, InputOffsets> inputOffsets = new ConcurrentHashMap<>();
 
-    public SharedQueries(Log log, Topics topics, LogMonitor monitor, Clock clock) {
+    public SharedQueries(Log log, Topics topics, LogMonitor monitor, Clock clock, WorkerSettings settings) {
+        stageBufferBytes = 2L * settings.writeBufferBytes() * settings.threadCount();
         control = new ControlWriter(log, topics.getControl());
         this.log = log;
         this.monitor = monitor;
@@ -51,17 +54,56 @@ public final class SharedQueries {
         return majorityClock;
     }
 
+    public WatermarkMailbox getMailbox() {
+        return mailbox;
+    }
+
     BrokerClock getBrokerClock() {
         return brokerClock;
     }
 
+    TaskWatermarks openWatermarks(int partition, long claimOffset, TaskHost host) {
+        return new TaskWatermarks(
+                mailbox,
+                partition,
+                claimOffset,
+                stage -> {
+                    TopicPartition input = new TopicPartition(stage, partition);
+                    return startRequest(host, "find the end of " + input, () -> log.getHighWatermark(input));
+                },
+                host::wake);
+    }
+
+    private static <T> Request<T> startRequest(TaskHost host, String description, Supplier<CompletableFuture<T>> call) {
+        // A record that is fetched just before a commit would miss that commit while it waits for the answer.
+        var unused = host.getCommitCycle().pollDeferredInput();
+        return new Request<>(description, host, call);
+    }
+
     /** A dry run appends no barrier and no revocation. */
-    LogQueries bind(TaskHost host, boolean isDryRun, PartitionerCandidates candidates) {
+    LogQueries bind(TaskHost host, boolean isDryRun, PartitionerCandidates candidates, Watermarks watermarks) {
         return new LogQueries() {
-            private <T> Request<T> startRequest(String description, Supplier<CompletableFuture<T>> call) {
-                // A record that is fetched just before a commit would miss that commit while it waits for the answer.
-                var unused = host.getCommitCycle().pollDeferredInput();
-                return new Request<>(description, host, call);
+            @Override
+            public Watermarks getWatermarks() {
+                return watermarks;
+            }
+
+            @Override
+            public FeatureLevel getFeatureLevel() {
+                return monitor.getFeatureLevel();
+            }
+
+            @Override
+            public void scheduleWakeup(long delayMs) {
+                host.scheduleStep(delayMs);
+            }
+
+            @Override
+            public long getStageBufferBytes() {
+                return Math.max(
+                        1,
+                        stageBufferBytes
+                                / Math.max(1, mailbox.getReportingTasks().size()));
             }
 
             @Override
@@ -81,7 +123,7 @@ public final class SharedQueries {
 
             @Override
             public Request<Long> requestBrokerTimeMs() {
-                return startRequest("read the brokers' clock", brokerClock::requestTimeMs);
+                return startRequest(host, "read the brokers' clock", brokerClock::requestTimeMs);
             }
 
             @Override
@@ -93,6 +135,7 @@ public final class SharedQueries {
             public Request<Boolean> refreshDescription() {
                 long ticket = monitor.requestCheck();
                 return startRequest(
+                        host,
                         "read the topics' settings",
                         () -> monitor.hasPassed(ticket)
                                 ? CompletableFuture.completedFuture(true)
@@ -103,12 +146,13 @@ public final class SharedQueries {
             public Request<Boolean> confirmPartitionCount(String topic, int partitionCount) {
                 SharedCall<Boolean> check = sizeChecks.computeIfAbsent(
                         new TopicSize(topic, partitionCount), size -> new SharedCall<>(() -> checkSize(size)));
-                return startRequest("confirm the partition count of " + topic, check::requestResult);
+                return startRequest(host, "confirm the partition count of " + topic, check::requestResult);
             }
 
             @Override
             public Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue) {
                 return startRequest(
+                        host,
                         "find the end of " + partition,
                         () -> barrierValue == null || isDryRun
                                 ? log.getHighWatermark(partition)
@@ -117,24 +161,9 @@ public final class SharedQueries {
             }
 
             @Override
-            public Request<Map<TopicPartition, Long>> requestEndOffsets(List<String> inputs) {
-                return new Request<>("find the ends of " + inputs, host, getInputOffsets(inputs)::requestEndOffsets);
-            }
-
-            @Override
-            public DrainLimit getDrainLimit() {
-                return drainLimit;
-            }
-
-            @Override
-            public Request<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets(List<String> inputs) {
-                return new Request<>(
-                        "read the consumer group's offsets", host, getInputOffsets(inputs)::requestCommittedOffsets);
-            }
-
-            @Override
             public Request<Boolean> revokePartitioner(int partition, Partitioner hash) {
                 return startRequest(
+                        host,
                         "revoke the partitioner of task " + partition,
                         () -> isDryRun
                                 ? CompletableFuture.completedFuture(true)
@@ -156,22 +185,8 @@ public final class SharedQueries {
 
     /** Sets the result of {@link LogQueries#isDraining}. */
     public void setDraining(boolean value) {
-        boolean wasDraining = isDraining;
+
         isDraining = value;
-        if (wasDraining && !value) {
-            drainLimit.resetLimit();
-        }
-    }
-
-    /** Returns whether the worker drains ordered stages, whose sources have not all stopped yet. */
-    public boolean isStoppingSources() {
-        return isDraining && drainLimit.isConverging();
-    }
-
-    private InputOffsets getInputOffsets(List<String> inputs) {
-        return inputOffsets.computeIfAbsent(
-                inputs,
-                unused -> new InputOffsets(log, inputs, monitor.getChangelog().getPartitionCount()));
     }
 
     private CompletableFuture<Boolean> checkSize(TopicSize size) {

@@ -2,6 +2,7 @@ package dev.attest.task;
 
 import dev.attest.commit.CommitListener;
 import dev.attest.program.FailurePolicy;
+import dev.attest.program.RecordCounts;
 
 /** Receives a worker's events, on the thread that caused them. Implementations return quickly. */
 public interface WorkerListener extends CommitListener {
@@ -18,6 +19,9 @@ public interface WorkerListener extends CommitListener {
 
     /** Called when the transfer of another worker's files has published them, or has failed. */
     default void onTransferEnd(int partition, boolean isPublished) {}
+
+    /** Called after a commit that has added {@code increase} to the totals of its task. */
+    default void onRecordCounts(RecordCounts increase) {}
 
     /** Called for each failed attempt that leaves a record waiting. */
     default void onRecordFailure(int partition) {}

@@ -37,8 +37,10 @@ import dev.attest.task.SharedQueries;
 import dev.attest.task.TaskReporter;
 import dev.attest.task.WorkerContext;
 import dev.attest.transfer.TransferService;
+import dev.attest.watermark.WatermarkExchange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -76,6 +78,7 @@ final class ControlLoop extends Loop {
     private volatile int tasksAwaitingAgreementCount;
     private volatile @Nullable PlacementActor placement;
     private @Nullable PeerAgent peerAgent;
+    private @Nullable WatermarkExchange watermarks;
     private @Nullable CompletableFuture<?> exitAnnouncement;
     private long deadlineMs = Long.MAX_VALUE;
     private long handoverProgressMs = Long.MAX_VALUE;
@@ -136,7 +139,7 @@ final class ControlLoop extends Loop {
                 environment.listener(),
                 environment.peers(),
                 new TransferService(environment.peers(), environment.transferSettings(), environment.clock()),
-                new SharedQueries(log, program.getTopics(), monitor, environment.clock()),
+                new SharedQueries(log, program.getTopics(), monitor, environment.clock(), settings),
                 partitionMonitor,
                 new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()));
         taskLoops = Stream.generate(
@@ -242,10 +245,7 @@ final class ControlLoop extends Loop {
         if (getNowMs() >= nextWatchMs) {
             nextWatchMs = Clock.computeNextTickMs(getNowMs(), ProgressWatch.UPDATE_INTERVAL_MS);
             dispatcher.getSlots().forEach(slot -> slot.watchProgress(getNowMs()));
-            if (context.queries().isStoppingSources()) {
-                // Each round of the DrainLimit needs the idle tasks too.
-                dispatcher.getSlots().forEach(TaskSlot::wakeHost);
-            }
+
             context.transfers()
                     .getThrottle()
                     .startPeriod(overload.detectOverload(dispatcher.getSlots().stream()
@@ -259,6 +259,7 @@ final class ControlLoop extends Loop {
                 peerAgent.poll(placement::listLiveWorkers);
             }
             scheduleStep(placement.step());
+            Objects.requireNonNull(watermarks).exchangeMessages(placement.isCoordinator());
             context.queries().getMajorityClock().setOffsetMs(placement.getMajorityOffsetMs());
             notifier.poll(placement.getWorkerCount(), context.monitor().getDescription());
             if (context.monitor().getFault() == null) {
@@ -314,7 +315,18 @@ final class ControlLoop extends Loop {
                 this,
                 context.peers());
         peerAgent = new PeerAgent(membership, needsState);
-        return new PlacementActor(membership);
+        watermarks = new WatermarkExchange(
+                new WatermarkExchange.Context(
+                        getWorkerId(),
+                        control,
+                        context.log(),
+                        membership.topics(),
+                        taskCount,
+                        monitor::getDescription,
+                        random,
+                        this),
+                context.queries().getMailbox());
+        return new PlacementActor(membership, watermarks::readReports);
     }
 
     /** The timeout restarts while a copy that will replace one of this worker's advances. */
@@ -352,6 +364,7 @@ final class ControlLoop extends Loop {
         if (exitAnnouncement != null && (isLate || exitAnnouncement.isDone())) {
             if (placement != null) {
                 placement.close();
+                Objects.requireNonNull(watermarks).close();
             }
             context.monitor().close();
             olderWorkers.close();

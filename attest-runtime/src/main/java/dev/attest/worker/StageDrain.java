@@ -1,11 +1,11 @@
 package dev.attest.worker;
 
 import dev.attest.changelog.UnreadInputSearch;
-import dev.attest.control.ControlView;
+import dev.attest.control.Agreement;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
-import dev.attest.store.InputProgress;
 import dev.attest.task.WorkerContext;
+import dev.attest.watermark.OrderedStop;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +23,7 @@ final class StageDrain {
     private final WorkerContext context;
     private final Scheduling scheduling;
     private final List<String> drainedTopics;
+    private final OrderedStop orderedStop;
     private @Nullable UnreadInputSearch search;
     private long deadlineMs = Long.MAX_VALUE;
     private long nextSearchMs;
@@ -32,6 +33,7 @@ final class StageDrain {
     StageDrain(WorkerContext context, Scheduling scheduling) {
         this.context = context;
         this.scheduling = scheduling;
+        orderedStop = new OrderedStop(context.queries().getMailbox());
         Topics topics = context.program().getTopics();
         drainedTopics = topics.inputs().stream()
                 .filter(topic ->
@@ -53,6 +55,7 @@ final class StageDrain {
         }
         if (hasEnded && !isNeeded()) {
             context.queries().setDraining(false);
+            orderedStop.resumeCalls();
         }
         return hasEnded;
     }
@@ -62,7 +65,7 @@ final class StageDrain {
                 && !hasReceiver
                 && context.monitor().isStarted()
                 && context.monitor().getFault() == null
-                && mayStopSources()
+                && (!context.program().hasOrderedStages() || canRemoveTopic())
                 && IntStream.range(0, context.monitor().getChangelog().getPartitionCount())
                         .mapToObj(context.ownership().control()::getTask)
                         .flatMap(task -> task.claims().stream())
@@ -71,29 +74,27 @@ final class StageDrain {
                                 .equals(context.ownership().worker()));
     }
 
-    /** Sources cannot stop at exactly the same moment, which would disturb the order of a buffered stage that is then used again. */
-    private boolean mayStopSources() {
-        ControlView control = context.ownership().control();
-        return context.program()
-                        .listInternalStores(control.getFeatureLevel(), InputProgress.INITIAL)
-                        .isEmpty()
-                || control.getRoster().listDefinitions().stream()
-                        .anyMatch(definition -> !drainedTopics.stream().allMatch(definition::isInput));
+    /** Only a rollback to an earlier definition can remove a topic. */
+    private boolean canRemoveTopic() {
+        Agreement agreement = context.ownership().control().getAgreement();
+        return agreement != null
+                && drainedTopics.stream()
+                        .anyMatch(topic -> agreement.isInputAddedAfter(topic, /* controlOffset= */ -1));
     }
 
     private boolean pollDrained() {
         if (deadlineMs == Long.MAX_VALUE) {
             deadlineMs = scheduling.getNowMs() + TIMEOUT_MS;
-            // Stopping the sources helps only with topics that they write.
-            context.queries()
-                    .setDraining(!Collections.disjoint(
-                            drainedTopics, context.program().getTopics().outputs()));
             postponeSearch();
         }
-        if (context.queries().isStoppingSources()) {
-            closeSearch();
-            postponeSearch();
+        if (context.program().hasOrderedStages()) {
+            return orderedStop.pollStopped(context.monitor().getChangelog().getPartitionCount());
         }
+        // Stopping the sources helps only with topics that they write.
+        context.queries()
+                .setDraining(!Collections.disjoint(
+                        drainedTopics, context.program().getTopics().outputs()));
+
         if (search == null && scheduling.hasReached(nextSearchMs)) {
             Topics topics = context.program().getTopics();
             search = new UnreadInputSearch(context.log(), topics.getChangelog(), drainedTopics, scheduling);

@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.program.LogicalTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -11,7 +12,7 @@ class DeadLettersTest {
     @Test
     void copyOfAStageRecordLacksTheInternalHeader() {
         var record = new ConsumerRecord<>("stage", 0, 0, new byte[0], new byte[0]);
-        record.headers().add("trace", new byte[0]).add(StageOrigin.UNKNOWN.encodeHeader());
+        record.headers().add("trace", new byte[0]).add(StageHeader.encodeHeader(LogicalTime.MIN, 0, 0));
         List<String> headerKeys = new ArrayList<>();
 
         DeadLetters.writeCopy(
@@ -20,6 +21,6 @@ class DeadLettersTest {
                 "cause",
                 (key, value, headers) -> headers.forEach(header -> headerKeys.add(header.key())));
 
-        assertThat(headerKeys).contains("trace").doesNotContain(StageOrigin.HEADER_KEY);
+        assertThat(headerKeys).contains("trace").doesNotContain(StageHeader.KEY);
     }
 }

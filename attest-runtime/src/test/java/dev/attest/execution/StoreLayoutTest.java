@@ -44,7 +44,7 @@ class StoreLayoutTest {
         stores.openKeyValueStore(table).put("k", "v");
         stores.openPurge(table, Duration.ofMillis(16)).runStep(HexFormat.of().parseHex("00000000000000116b"), 17);
         stores.openTimers(timers).schedule("k", 258);
-        stores.openWindowStore(windows).update("k", 9, () -> "v", value -> value);
+        stores.openWindowStore(windows, TypedWindowStore.LateListener.NONE).update("k", 9, () -> "v", value -> value);
 
         assertThat(writes)
                 .containsExactly(

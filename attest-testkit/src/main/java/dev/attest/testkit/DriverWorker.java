@@ -36,21 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class DriverWorker {
     static final long COMMIT_INTERVAL_MS = 100;
 
-    private static final WorkerSettings SETTINGS = new WorkerSettings(
-            TestDriver.APPLICATION_ID,
-            "test-driver",
-            "",
-            1,
-            0,
-            COMMIT_INTERVAL_MS,
-            16 << 20,
-            200,
-            1_000,
-            10_000,
-            0,
-            30_000,
-            FeatureLevel.LATEST);
-
     private final Scheduler scheduler;
     private final SimulatedLog log;
     private final SimulatedFileSystem fileSystem;
@@ -59,6 +44,16 @@ final class DriverWorker {
     private final Set<Integer> haltedPartitions = new HashSet<>();
 
     DriverWorker(Program program, Scheduler scheduler, Clock clock, SimulatedCluster cluster, SimulatedDisk disk) {
+        this(program, scheduler, clock, cluster, disk, 16 << 20);
+    }
+
+    DriverWorker(
+            Program program,
+            Scheduler scheduler,
+            Clock clock,
+            SimulatedCluster cluster,
+            SimulatedDisk disk,
+            int writeBufferBytes) {
         this.scheduler = scheduler;
         log = cluster.connect();
         fileSystem = disk.mount();
@@ -73,7 +68,20 @@ final class DriverWorker {
             }
         };
         worker = new Worker(
-                SETTINGS,
+                new WorkerSettings(
+                        TestDriver.APPLICATION_ID,
+                        "test-driver",
+                        "",
+                        1,
+                        0,
+                        COMMIT_INTERVAL_MS,
+                        writeBufferBytes,
+                        200,
+                        1_000,
+                        10_000,
+                        0,
+                        30_000,
+                        FeatureLevel.LATEST),
                 program,
                 new WorkerEnvironment(
                         log, directory, clock, scheduler.getRandom().split(), listener));
@@ -84,19 +92,16 @@ final class DriverWorker {
         }
     }
 
-    /** Returns whether every task has halted, has no known lag, or waits for a handover or a halted task. */
+    /** Returns whether every task has halted, has no known lag, or waits for a handover or for event time. */
     boolean isSettled(int taskCount) {
         worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == PhaseName.RUNNING && copy.stall() == null)
                 .forEach(copy -> haltedPartitions.remove(copy.partition()));
-        boolean isAnyTaskBlocked = !haltedPartitions.isEmpty()
-                || worker.getStatus().report().copies().stream().anyMatch(copy -> hasCause(copy, Stall.Cause.HANDOVER));
         long runningCount = worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == PhaseName.RUNNING
                         && (hasCause(copy, Stall.Cause.STAGE_PENDING)
-                                ? isAnyTaskBlocked
-                                : hasCause(copy, Stall.Cause.HANDOVER)
-                                        || (copy.stall() == null && copy.inputLag() == 0))
+                                || hasCause(copy, Stall.Cause.HANDOVER)
+                                || (copy.stall() == null && copy.inputLag() == 0))
                         && !haltedPartitions.contains(copy.partition()))
                 .count();
         return runningCount + haltedPartitions.size() == taskCount;

@@ -6,7 +6,6 @@ import dev.attest.api.InputRecord;
 import dev.attest.api.Topic;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.execution.StageTime;
 import dev.attest.log.ProducerRecords;
 import dev.attest.runtime.Clock;
 import dev.attest.testkit.simulation.Scheduler;
@@ -45,7 +44,7 @@ public final class TestDriver {
     /** Also covers the two periodic steps in which an idle task can ask for the time and advance. */
     private static final long IDLE_QUIET_PERIOD_MS = 2_500;
 
-    /** Time behind a repartition stage waits until the tasks have published their positions. */
+    /** Time behind a repartition stage waits for a floor and a watermark. */
     private static final long STAGE_QUIET_PERIOD_MS = 2_000;
 
     private static final long TIMEOUT_MS = 600_000;
@@ -191,9 +190,8 @@ public final class TestDriver {
     }
 
     private static long selectQuietPeriodMs(Application application) {
-        long stageCount = application.inputs().stream()
-                .filter(input -> StageTime.isStage(application, input))
-                .count();
+        long stageCount =
+                application.inputs().stream().filter(application::isStage).count();
         if (application.maxIdleDelay() != null) {
             return IDLE_QUIET_PERIOD_MS + stageCount * STAGE_QUIET_PERIOD_MS;
         }

@@ -105,6 +105,10 @@ final class Deployment {
     }
 
     ControlState readControl() {
+        return readControl(cluster);
+    }
+
+    static ControlState readControl(SimulatedCluster cluster) {
         SimulatedPartition partition = cluster.getPartition(INTERNAL_TOPICS.getControl());
         ControlState state = new ControlState();
         state.apply(

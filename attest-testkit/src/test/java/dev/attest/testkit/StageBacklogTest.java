@@ -82,7 +82,7 @@ class StageBacklogTest {
     }
 
     @Test
-    void queryReadsEachStoreAsOfTheDepthThatWritesIt() {
+    void queryReadsEachStoreAsOfTheTimeOfItsOperator() {
         KeyValueSpec<String, String> sourceStore = createExpiringStore("source");
         KeyValueSpec<String, String> stageStore = createExpiringStore("stage");
         Application application = Application.builder()
@@ -163,7 +163,7 @@ class StageBacklogTest {
     }
 
     @Test
-    void recordThatUsesAStoreOrAnOutputFollowsTheEarlierRecordsOfOtherSources() {
+    void untimedSourcesThatShareAStoreRunInTimestampOrder() {
         TestDriver driver = new TestDriver(createBuilder()
                 .addStore(SEEN)
                 .addInput(
@@ -172,6 +172,7 @@ class StageBacklogTest {
                         task -> record -> task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))
                 .addInput(INPUT, InputMode.UNTIMED, joinTable(OUTPUT))
                 .addInput(Fixtures.createTopic("last"), InputMode.UNTIMED, Processors.forward(OUTPUT))
+                .uses(TABLE)
                 .addRepartition(STAGE, Processors.forward(OUTPUT))
                 .build());
 
@@ -291,7 +292,7 @@ class StageBacklogTest {
             deployment.sendToAll("rows", "row" + index, index * 1_000L);
             deployment.sendToAll("input", "", index * 1_000L + 500);
         }
-        var lagging = deployment.cluster.getPartition(new TopicPartition("rows", 1));
+        var lagging = deployment.cluster.getPartition(new TopicPartition("input", 0));
         lagging.beginOutage();
         deployment.deploy(staged, 0);
         assertThat(deployment.readValues("output", 0)).isEmpty();
@@ -305,7 +306,7 @@ class StageBacklogTest {
     }
 
     @Test
-    void stageIsNotRaisedAboveAHandlerThatSharesItsStore() {
+    void handlerReadsTheStoreOfAnotherStageAsOfItsDueTime() {
         WindowSpec<String, Long> counts = createWindows("counts", 5);
         TestDriver driver = new TestDriver(createBuilder()
                 .addInput(ROWS, InputMode.UNTIMED, Processors.forward(STAGE))
@@ -332,12 +333,12 @@ class StageBacklogTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0,false", "0,true", "1,true"})
-    void queryOmitsAnExpiredEntryOfASourceAfterAVersionAddsAStage(int sourceDepth, boolean readsEntry) {
+    @CsvSource({"MERGED,false", "MERGED,true", "UNTIMED,true"})
+    void queryOmitsAnExpiredEntryOfASourceAfterAVersionAddsAStage(InputMode otherMode, boolean readsEntry) {
         KeyValueSpec<String, String> sessions = createExpiringStore("sessions");
         Supplier<ApplicationBuilder> createVersion = () -> createBuilder()
                 .addStore(sessions)
-                .addInput(ROWS, sourceDepth == 0 ? InputMode.MERGED : InputMode.UNTIMED, task -> record -> {})
+                .addInput(ROWS, otherMode, task -> record -> {})
                 .addInput(INPUT, InputMode.MERGED, task -> record -> {
                     if (record.requireValue().equals("login")) {
                         task.getKeyValueStore(sessions).put("key", "active");
@@ -366,7 +367,7 @@ class StageBacklogTest {
                 "output",
                 STAGE.resolveName(TestDriver.APPLICATION_ID),
                 SECOND_STAGE.resolveName(TestDriver.APPLICATION_ID));
-        long startMs = deployment.scheduler.getEpochMs();
+        long startMs = deployment.scheduler.getEpochMs() - 60_000;
         deployment.sendToAll("input", "login", startMs);
         deployment.deploy(createVersion.get().build(), 0);
         deployment.deploy(extended, 0);
@@ -447,6 +448,7 @@ class StageBacklogTest {
                         }
                     };
                 })
+                .uses(TABLE, STAGE)
                 .addRepartition(STAGE, Processors.forward(OUTPUT))
                 .build());
 
@@ -459,13 +461,14 @@ class StageBacklogTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"getStreamTimeMs", "isReplayed", "takeOver", "findExpectedPartition", "addKey"})
-    void callThatUsesTheContextFollowsTheEarlierRecordsOfOtherSources(String methodName) {
+    void callThatUsesTheContextFollowsTheEarlierRecordsOfItsOperator(String methodName) {
         List<String> completedCalls = new ArrayList<>();
         byte[] key = "key".getBytes(UTF_8);
         TestDriver driver = new TestDriver(createBuilder()
                 .addStore(SEEN)
                 .checkPartitioning(Partitioner.MURMUR2, TABLE, storeKey -> key)
                 .addInput(ROWS, InputMode.UNMERGED, task -> record -> completedCalls.add("row"))
+                .uses(SEEN)
                 .addInput(INPUT, InputMode.UNTIMED, task -> {
                     var handover = task.getHandover(ROWS);
                     var check = task.getPartitionCheck();
@@ -480,6 +483,7 @@ class StageBacklogTest {
                         completedCalls.add("event");
                     };
                 })
+                .uses(SEEN)
                 .addRepartition(STAGE, Processors.forward(OUTPUT))
                 .build());
 
@@ -491,7 +495,7 @@ class StageBacklogTest {
     }
 
     @Test
-    void repeatedCallSeesNoFieldOfItsTrialCallAndTheSameWriteTime() {
+    void repeatedCallSeesNoFieldOfItsDiscardedCallAndTheSameWriteTime() {
         List<Long> writeTimesMs = new ArrayList<>();
         TestDriver driver = new TestDriver(createBuilder()
                 .addInput(ROWS, InputMode.MERGED, Processors.materialize(TABLE))
@@ -517,7 +521,7 @@ class StageBacklogTest {
 
     @ParameterizedTest
     @CsvSource({"true,0", "true,2", "false,0", "false,2"})
-    void stageIsRaisedWithTheStagesThatShareItsStores(boolean joinsInHandler, int mergedRecordCount) {
+    void stagesThatShareAStoreAreMerged(boolean joinsInHandler, int mergedRecordCount) {
         WindowSpec<String, Long> sums = createWindows("sums", 5);
         Topic<String, String> mergedInput = Fixtures.createTopic("merged");
         TestDriver driver = new TestDriver(createBuilder()
@@ -554,7 +558,7 @@ class StageBacklogTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void queryFollowsTheWriterOfAStoreAfterAVersionRaisesASource(boolean isWriterRaised) {
+    void queryFollowsTheWriterOfAStoreAfterAVersionChangesAMode(boolean isWriterMerged) {
         KeyValueSpec<String, String> sessions = createExpiringStore("sessions");
         BiFunction<InputMode, InputMode, ApplicationBuilder> createVersion = (writerMode, otherMode) -> createBuilder()
                 .addStore(sessions)
@@ -569,11 +573,11 @@ class StageBacklogTest {
                 })
                 .addRepartition(STAGE, Processors.forward(OUTPUT));
         ApplicationBuilder former = createVersion.apply(InputMode.MERGED, InputMode.MERGED);
-        if (isWriterRaised) {
-            // Both versions then have the same highest depth.
+        if (isWriterMerged) {
+
             former.addRepartition(SECOND_STAGE, Processors.forward(OUTPUT));
         }
-        Application changed = (isWriterRaised
+        Application changed = (isWriterMerged
                         ? createVersion.apply(InputMode.MERGED, InputMode.UNMERGED)
                         : createVersion.apply(InputMode.UNMERGED, InputMode.MERGED))
                 .build();
@@ -593,14 +597,14 @@ class StageBacklogTest {
         deployment.deploy(changed, 0);
         deployment.scheduler.runFor(120_000);
         deployment.killWorker(0);
-        deployment.sendToAll("input", isWriterRaised ? "login" : "read", startMs + (isWriterRaised ? 8_000 : 16_000));
+        deployment.sendToAll("input", isWriterMerged ? "login" : "read", startMs + (isWriterMerged ? 8_000 : 16_000));
         deployment.sendToAll("rows", "", startMs + 16_000);
         deployment
                 .cluster
-                .getPartition(new TopicPartition(isWriterRaised ? "rows" : "input", 1))
+                .getPartition(new TopicPartition(isWriterMerged ? "rows" : "input", 1))
                 .beginOutage();
         deployment.deploy(changed, 0);
-        assertThat(deployment.readValues("output", 0)).isEqualTo(isWriterRaised ? List.of() : List.of("null"));
+        assertThat(deployment.readValues("output", 0)).isEqualTo(isWriterMerged ? List.of() : List.of("null"));
 
         ApplicationProgram program = new ApplicationProgram(changed, TestDriver.APPLICATION_ID);
         var answer = deployment
@@ -613,7 +617,7 @@ class StageBacklogTest {
                                 state -> "" + state.getKeyValueStore(sessions).get("key")));
         deployment.settle();
 
-        assertThat(answer.getNow("no answer")).isEqualTo(isWriterRaised ? "active" : "null");
+        assertThat(answer.getNow("no answer")).isEqualTo(isWriterMerged ? "active" : "null");
     }
 
     @Test
@@ -674,7 +678,7 @@ class StageBacklogTest {
             }
         }
 
-        assertThat(readValues(driver)).containsExactly("a row4", "b row5", "c row5");
+        assertThat(readValues(driver)).containsExactly("a row4", "b row4", "c row4");
     }
 
     @ParameterizedTest

@@ -34,7 +34,7 @@ class StageBufferTest {
     private static final KeyValueSpec<String, Long> COUNTS = KeyValueSpec.of("counts", Serdes.String(), Serdes.Long());
 
     @Test
-    void versionThatDoesNotReadTheBufferHaltsUntilItIsEmpty() {
+    void versionThatDoesNotOrderTheStageProcessesItsWaitingRecords() {
         Deployment deployment = new Deployment(1, "input", "output", STAGE.resolveName(TestDriver.APPLICATION_ID));
         Application buffered = createForwarding(InputMode.MERGED).build();
         Application unbuffered = createForwarding(InputMode.PRIORITY).build();
@@ -48,7 +48,7 @@ class StageBufferTest {
         lagging.endOutage();
 
         deployment.deploy(unbuffered, 0);
-        assertThat(deployment.countRunningTasks(0)).isLessThan(Deployment.TASK_COUNT);
+        assertThat(countResults(deployment)).isEqualTo(Deployment.TASK_COUNT);
 
         deployment.deploy(buffered, 0);
         assertThat(countResults(deployment)).isEqualTo(Deployment.TASK_COUNT);

@@ -17,15 +17,19 @@ import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
+import dev.attest.api.TransientException;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.control.ControlRecord;
 import dev.attest.log.PublishedOffset;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
@@ -246,6 +250,60 @@ class StageTimeTest {
         deployment.settle();
 
         assertThat(sumCounts()).isEqualTo(ROUND_COUNT * TASK_COUNT);
+    }
+
+    @Test
+    void oldRecordOfAnAddedSourceFollowsTheRecordsThatWereReleasedBefore() {
+        AtomicBoolean isStageBlocked = new AtomicBoolean(true);
+        ApplicationBuilder builder = createForwarding(task -> record -> {
+            if (isStageBlocked.get()) {
+                throw new TransientException("isStageBlocked is true");
+            }
+            task.getOutput(OUTPUT).emit(record.getKey(), record.getValue());
+        });
+        deployment.sendToAll("input", "current", 5_000);
+        deployment.deploy(builder.build(), 0);
+        deployment.cluster.createTopic("added", TASK_COUNT, 1 << 20);
+        deployment.sendToAll("added", "old", 1);
+        Application extended = builder.addInput(Fixtures.createTopic("added"), Processors.forward(STAGE))
+                .build();
+        deployment.deploy(extended, 0);
+        isStageBlocked.set(false);
+        deployment.deploy(extended, 0);
+        deployment.scheduler.runFor(60_000);
+
+        List<List<String>> results = IntStream.range(0, TASK_COUNT)
+                .mapToObj(partition -> deployment.readValues("output", partition))
+                .toList();
+        assertThat(results)
+                .allSatisfy(values -> assertThat(values).isSorted())
+                .flatMap(values -> values)
+                .hasSize(2 * TASK_COUNT);
+    }
+
+    @Test
+    void sourcePausesWhileAnotherTaskHoldsTheWatermark() {
+        int recordCount = 400;
+        for (long timestampMs = 1; timestampMs <= recordCount; timestampMs++) {
+            deployment.cluster.append(
+                    new ProducerRecord<>("input", 0, timestampMs, "key".getBytes(UTF_8), new byte[100_000]));
+        }
+        int receiver = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), TASK_COUNT);
+        var transaction = deployment.cluster.beginTransaction();
+        transaction.append(new ProducerRecord<>("input", 1, 0L, null, new byte[0]));
+        deployment.deploy(
+                createForwarding(task -> record -> task.getOutput(OUTPUT).emit("key", ""))
+                        .build(),
+                0);
+
+        assertThat(deployment
+                        .readValues(STAGE.resolveName(TestDriver.APPLICATION_ID), receiver)
+                        .size())
+                .as("records in the stage, with a budget of 4 to 16 MiB")
+                .isBetween(30, 170);
+        transaction.abort();
+        deployment.settle();
+        assertThat(deployment.readValues("output", receiver)).hasSize(recordCount);
     }
 
     private static Processor<String, String> parseNumbers(TaskContext task) {

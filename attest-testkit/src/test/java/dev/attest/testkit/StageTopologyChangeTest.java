@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares a run with an upgrade to feature level 3, or with a new topology, to the run without that change.
+ * Compares a run with a rise of the feature level, or with a new topology, to the run without that change.
  *
  * <p>A topology is a list of {@code MODE:topic:action:target}, where the mode can also be {@code stage} or {@code table}.
  * {@code forward} writes to the stage {@code target}. {@code track} keeps orders, timers and windows in the stores named
@@ -48,14 +48,11 @@ class StageTopologyChangeTest {
     private static final int KEY_COUNT = 6;
     private static final Topic<String, String> OUTPUT = Topic.of("output", Serdes.String(), Serdes.String());
 
-    /** All their timers and windows have depth 1, which an upgrade finds without any lookup. */
-    private static final List<String> FLAT_TOPOLOGIES = List.of(
+    private static final List<String> TOPOLOGIES = List.of(
             "UNTIMED:a:forward:x stage:x:track:s",
             "UNTIMED:a:forward:x stage:x:track:s UNTIMED:b:forward:y stage:y:track:t",
             "UNTIMED:a:forward:x stage:x:track:s UNTIMED:b:forward:y stage:y:track:s",
-            "UNTIMED:a:forward:x stage:x:track:s MERGED:b:track:s");
-
-    private static final List<String> OTHER_TOPOLOGIES = List.of(
+            "UNTIMED:a:forward:x stage:x:track:s MERGED:b:track:s",
             "MERGED:a:forward:x stage:x:track:s",
             "UNTIMED:a:forward:x stage:x:track:s UNMERGED:b:track:t",
             "MERGED:a:forward:x stage:x:track:s UNTIMED:b:forward:y stage:y:track:t",
@@ -75,13 +72,9 @@ class StageTopologyChangeTest {
     static List<Scenario> listScenarios() {
         List<Scenario> scenarios = new ArrayList<>();
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            for (String topology : Stream.concat(FLAT_TOPOLOGIES.stream(), OTHER_TOPOLOGIES.stream())
-                    .toList()) {
+            for (String topology : TOPOLOGIES) {
                 for (Lookup lookup : Lookup.values()) {
-                    // MissingEvidenceTest has the known issue of the other upgrades.
-                    if (lookup == Lookup.IN_FACTORY || FLAT_TOPOLOGIES.contains(topology)) {
-                        scenarios.add(new Scenario(topology, topology, lookup, seed));
-                    }
+                    scenarios.add(new Scenario(topology, topology, lookup, seed));
                     for (String version : listVersions(topology)) {
                         scenarios.add(new Scenario(topology, version, lookup, seed));
                         // A stage with unread records cannot be removed.
@@ -95,7 +88,7 @@ class StageTopologyChangeTest {
         return scenarios;
     }
 
-    /** Returns topologies with the results of {@code topology}, in which different depths still share no store. */
+    /** Returns topologies with the results of {@code topology}. */
     private static List<String> listVersions(String topology) {
         List<String> versions = new ArrayList<>(List.of(topology + " stage:z:ignore"));
         if (topology.contains("forward:x") && topology.indexOf("track:s") == topology.lastIndexOf("track:s")) {
@@ -128,7 +121,7 @@ class StageTopologyChangeTest {
         "forward, UNTIMED:b:forward:y stage:y:forward:x",
         "forward-per-call, MERGED:b:forward:x"
     })
-    void stageMergesWritersOfDifferentDepths(String firstAction, String secondWriter) {
+    void stageMergesWritersWithDifferentPaths(String firstAction, String secondWriter) {
         String firstWriter = "UNTIMED:a:" + firstAction + ":x stage:x:track:s ";
         String reference = firstWriter + "UNTIMED:b:forward:x";
         String topology = firstWriter + secondWriter;
@@ -170,7 +163,7 @@ class StageTopologyChangeTest {
                 deployment.deploy(createApplication(scenario.after()), 0);
             }
             deployment.deploy(createApplication(scenario.before()), 0);
-            // Nothing is due before the change, because feature level 2 does not order the stages.
+
             sendToEachKey(1, "order", "recurring");
             if (scenario.seed() % 2 == 1) {
                 areStagesBlocked = true;

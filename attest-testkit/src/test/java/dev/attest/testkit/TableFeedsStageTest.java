@@ -49,7 +49,7 @@ class TableFeedsStageTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void rowKeepsItsDepthAfterARestart(boolean isLookupInFactory) {
+    void rowPrecedesALaterEventAfterARestart(boolean isLookupInFactory) {
         deployment.deploy(createApplication(isLookupInFactory), 0);
         processFirstRecords(0, 1);
         deployment.killWorker(0);
@@ -60,7 +60,7 @@ class TableFeedsStageTest {
     }
 
     @Test
-    void taskWithoutASourceRecordAdoptsTheDepth() {
+    void rowOfATaskWithoutASourceRecordPrecedesALaterEvent() {
         deployment.deploy(createApplication(false), 0);
         processFirstRecords(0);
         sendRowAndLaterEvent();

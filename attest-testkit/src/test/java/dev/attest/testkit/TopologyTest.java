@@ -214,11 +214,6 @@ class TopologyTest {
                         .addRepartition(managed, task -> record -> {})
                         .build()))
                 .hasMessageContaining("test-control is reserved");
-        assertThatThrownBy(() -> builder.get()
-                        .addRepartition(managed, task -> record -> {})
-                        .addTimers(TimerSpec.of("timers", Serdes.String()), task -> (key, timeMs) -> {})
-                        .build())
-                .hasMessageContaining("input input needs an explicit InputMode");
         assertThatThrownBy(() -> TimerSpec.of("a#timers", Serdes.String())).hasMessageContaining("ASCII letters");
     }
 }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The mode of an idle input, which decides the depth of a join, does not change the order of equal timestamps. */
+/** The mode of an idle input does not change the order of equal timestamps. */
 class VersionedTableTieTest {
     private static final Topic<String, String> ROWS = Fixtures.createTopic("rows");
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());

@@ -54,7 +54,7 @@ final class HeartbeatProbe implements CopyProbe {
     }
 
     private void addRecord(ConsumerRecord<byte[], byte[]> record) {
-        if (record.value() == null) {
+        if (record.key() != null || record.value() == null) {
             return;
         }
         Heartbeat heartbeat = Heartbeat.decode(record.value());

@@ -2,12 +2,9 @@ package dev.attest.bench.recovery;
 
 import dev.attest.api.Partitioner;
 import dev.attest.log.LogDescription;
-import dev.attest.log.PublishedOffset;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -38,16 +35,6 @@ record LocalQueries(LogDescription description) implements LogQueries, Schedulin
     @Override
     public Request<Long> requestEndOffset(TopicPartition partition, byte @Nullable [] barrierValue) {
         throw new UnsupportedOperationException("no input has priority");
-    }
-
-    @Override
-    public Request<Map<TopicPartition, Long>> requestEndOffsets(List<String> inputs) {
-        throw new UnsupportedOperationException("no input is repartitioned");
-    }
-
-    @Override
-    public Request<Map<TopicPartition, PublishedOffset>> requestCommittedOffsets(List<String> inputs) {
-        throw new UnsupportedOperationException("no input is repartitioned");
     }
 
     @Override

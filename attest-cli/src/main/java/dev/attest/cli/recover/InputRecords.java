@@ -71,7 +71,7 @@ final class InputRecords {
     }
 
     static boolean hasPassed(InputProgress progress, RecordDecision decision) {
-        return StageOffsets.getProcessedOffset(progress, decision.record().source(), Integer.MAX_VALUE)
+        return StageOffsets.getProcessedOffset(progress, decision.record().source())
                 > Math.max(0, decision.record().position());
     }
 

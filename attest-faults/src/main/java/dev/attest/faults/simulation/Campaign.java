@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -30,6 +31,11 @@ public final class Campaign implements Callable<Integer> {
 
     @Option(names = "--damage", description = "End every run with this damage to the log: ${COMPLETION-CANDIDATES}.")
     private @Nullable LogDamage damage;
+
+    @Option(
+            names = "--event-time",
+            description = "Run random event-time jobs, and compare them with their sequential specification.")
+    private boolean runsRandomJobs;
 
     @Option(names = "--seeds", description = "Stop after this many seeds.")
     private long seedCount = Long.MAX_VALUE;
@@ -61,12 +67,19 @@ public final class Campaign implements Callable<Integer> {
         return campaign.runCampaign();
     }
 
+    /** Like {@link #runSeeds}, with {@code --event-time}. */
+    static Result runRandomJobs(long firstSeed, long seedCount) {
+        return CommandLine.populateCommand(
+                        new Campaign(), "--event-time", "--first-seed=" + firstSeed, "--seeds=" + seedCount)
+                .runCampaign();
+    }
+
     @Override
     public Integer call() {
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", seed == null ? "off" : "info");
         if (seed != null) {
-            new Simulation(seed, damage, System.out::println).run();
+            runSimulation(seed, System.out::println);
             return 0;
         }
         long startNs = System.nanoTime();
@@ -81,6 +94,12 @@ public final class Campaign implements Callable<Integer> {
                 Duration.ofNanos(System.nanoTime() - startNs).toSeconds(),
                 result.failures().isEmpty() ? "none" : result.failures().keySet());
         return result.failures().isEmpty() ? 0 : 1;
+    }
+
+    private Coverage runSimulation(long currentSeed, @Nullable Consumer<String> trace) {
+        return runsRandomJobs
+                ? new RandomJobSimulation(currentSeed, trace).run()
+                : new Simulation(currentSeed, damage, trace).run();
     }
 
     private Result runCampaign() {
@@ -107,7 +126,7 @@ public final class Campaign implements Callable<Integer> {
 
     private void runSeed(long currentSeed, Result result) {
         try {
-            Coverage coverage = new Simulation(currentSeed, damage, null).run();
+            Coverage coverage = runSimulation(currentSeed, null);
             synchronized (this) {
                 result.coverage().addAll(coverage);
             }

@@ -30,7 +30,7 @@ final class LogObserver implements SimulatedCluster.Listener {
     private final History history;
     private final TornShares tornShares;
     private final Map<Integer, CommitRecordDecoder> decoders = new HashMap<>();
-    private FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
+    private FeatureLevel featureLevel = FeatureLevel.MINIMUM;
     private boolean hasTransaction;
 
     LogObserver(Environment environment, History history) {

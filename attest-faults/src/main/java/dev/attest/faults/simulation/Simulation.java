@@ -99,20 +99,23 @@ public final class Simulation {
                 random -> damage == null
                         ? Scenario.draw(random, minTaskCount)
                         : Scenario.draw(random, damage, minTaskCount),
-                (random, taskCount) ->
-                        random.drawChance(0.6) ? new PaymentsWorkload(random, taskCount) : new OrdersWorkload(random),
+                // The ordered stage of the orders needs feature level 4.
+                (random, drawn) ->
+                        !drawn.settings().maxFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4) || random.drawChance(0.4)
+                                ? new PaymentsWorkload(random, drawn.taskCount())
+                                : new OrdersWorkload(random),
                 trace);
     }
 
     Simulation(
             long seed,
             Function<Scheduler, Scenario> drawScenario,
-            BiFunction<Scheduler, Integer, Workload> drawWorkload,
+            BiFunction<Scheduler, Scenario, Workload> drawWorkload,
             @Nullable Consumer<String> trace) {
         scheduler = new Scheduler(seed);
         scenario = drawScenario.apply(scheduler);
         recorder = new Recorder(scheduler, coverage, trace);
-        Workload workload = drawWorkload.apply(scheduler, scenario.taskCount());
+        Workload workload = drawWorkload.apply(scheduler, scenario);
         environment = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder);
         history = new History(workload, scenario.taskCount());
         logObserver = new LogObserver(environment, history);
@@ -132,7 +135,7 @@ public final class Simulation {
                                 drawn.logDamage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
                         .findFirst()
                         .orElseThrow(),
-                (random, taskCount) -> new EventTimeWorkload(random, topology, taskCount),
+                (random, drawn) -> new EventTimeWorkload(random, topology, drawn.taskCount()),
                 null);
     }
 

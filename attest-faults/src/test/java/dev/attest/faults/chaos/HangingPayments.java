@@ -36,7 +36,8 @@ public final class HangingPayments {
                         payments.allowsDryRuns(),
                         payments.partitionCheck(),
                         payments.queries(),
-                        null),
+                        null,
+                        payments.eventTime()),
                 config);
     }
 

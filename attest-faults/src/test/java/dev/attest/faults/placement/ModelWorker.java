@@ -192,7 +192,7 @@ final class ModelWorker extends Loop {
                     scheduler.getRandom().split(),
                     this,
                     peers);
-            placement = new PlacementActor(context);
+            placement = new PlacementActor(context, record -> {});
             peerAgent = new PeerAgent(context, /* needsState= */ false);
         }
         if (application.hasPeerNetwork) {

@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
@@ -12,13 +13,14 @@ import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.TestDriver;
 import java.time.Duration;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backlogs of records that pass a stage more than once. A record's value is the number of its remaining passes. */
 class StageCycleTest {
@@ -28,16 +30,15 @@ class StageCycleTest {
     private static final WindowSpec<String, Integer> COUNTS =
             WindowSpec.tumbling("counts", Serdes.String(), Serdes.Integer(), Duration.ofMillis(10), Duration.ZERO);
 
-    @Test
-    @KnownBug("counted records")
-    void secondPassIsCounted() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void lastPassIsCounted(int passCount) {
         TestDriver driver = new TestDriver(createCounting().build(), 4);
 
-        assertThat(countBacklog(driver, 2)).as("counted records").isEqualTo(RECORD_COUNT);
+        assertThat(countBacklog(driver, passCount)).as("counted records").isEqualTo(RECORD_COUNT);
     }
 
     @Test
-    @KnownBug("joined rows")
     void secondPassJoinsTheRowOfItsTime() {
         var table = KeyValueSpec.of("table", Serdes.String(), Serdes.Integer());
         var rows = Topic.of("rows", Serdes.String(), Serdes.Integer());
@@ -62,15 +63,12 @@ class StageCycleTest {
     }
 
     @Test
-    void eachUnusedStagePermitsAFurtherPass() {
-        TestDriver driver = new TestDriver(
-                createCounting()
-                        .addRepartition(createStage(1), task -> record -> {})
-                        .addRepartition(createStage(2), task -> record -> {})
-                        .build(),
-                4);
+    void cycleWithoutAFeedbackStageIsRefusedBeforeAnyRecord() {
+        TestDriver driver = new TestDriver(createCounting()
+                .addRepartition(createStage(1), Processors.forward(createStage(1)))
+                .build());
 
-        assertThat(countBacklog(driver, 3)).isEqualTo(RECORD_COUNT);
+        assertThatThrownBy(driver::processInput).hasMessageContainingAll("stage1", "addFeedback");
     }
 
     /** Sends {@link #RECORD_COUNT} records and one that closes their windows, and returns the sum of the counts. */
@@ -98,7 +96,7 @@ class StageCycleTest {
         return Application.builder()
                 .addOutput(OUTPUT)
                 .addInput(INPUT, InputMode.UNTIMED, Processors.forward(createStage(0)))
-                .addRepartition(createStage(0), task -> {
+                .addFeedback(createStage(0), Duration.ZERO, task -> {
                     var output = task.getOutput(createStage(0));
                     Processor<String, Integer> lastPass = lastPassFactory.apply(task);
                     return record -> {

@@ -89,13 +89,23 @@ class StageOrderLimitsTest {
 
     @Test
     void priorityInputDoesNotWaitForAnEarlierRecordThatItBlocks() {
-        TestDriver driver = new TestDriver(createForwarding()
-                .addInput(SECOND_INPUT, InputMode.PRIORITY, Processors.forward(STAGE))
+        Function<TaskContext, Processor<String, String>> factory = task -> {
+            var stage = task.getOutput(STAGE);
+            return record -> {
+                task.getOutput(OUTPUT).emit("key", record.getValue());
+                stage.emit("key", "repartitioned " + record.getValue());
+            };
+        };
+        TestDriver driver = new TestDriver(createBuilder()
+                .addInput(INPUT, InputMode.UNTIMED, factory)
+                .addInput(SECOND_INPUT, InputMode.PRIORITY, factory)
                 .build());
         driver.send(SECOND_INPUT, "key", "priority", 20);
         driver.send(INPUT, "key", "other", 10);
 
-        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).containsExactly("priority", "other");
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getValue)
+                .containsExactly("priority", "other", "repartitioned other", "repartitioned priority");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
@@ -26,9 +27,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StageWithTimersTest {
@@ -69,32 +72,103 @@ class StageWithTimersTest {
                 .containsExactly("record", "record", "timer");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_000})
+    void feedbackStageCancelsATimerOfItsOwnSource(long delayMs) {
+        TestDriver driver = new TestDriver(
+                createTimerSource()
+                        .uses(TIMERS, STAGE)
+                        .addFeedback(STAGE, Duration.ofMillis(delayMs), StageWithTimersTest::cancelTimers)
+                        .uses(TIMERS)
+                        .build(),
+                2);
+        driver.send(INPUT, "key", "cancel", 0);
+        driver.send(INPUT, "key", "keep", 7);
+        driver.send(INPUT, "key", "cancel", 60_000);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getTimestampMs).containsExactly(30_007L);
+    }
+
     @Test
-    @KnownBug("the timer that a repartitioned record cancels")
-    void stageCancelsATimerOfItsOwnSource() {
-        TestDriver driver = new TestDriver(Application.builder()
-                .addOutput(OUTPUT)
-                .addInput(INPUT, InputMode.MERGED, task -> record -> {
-                    task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000);
-                    task.getOutput(STAGE).emit("key", "");
-                })
-                .addRepartition(
-                        STAGE, task -> record -> task.getTimers(TIMERS).cancel("key", record.getTimestampMs() + 30_000))
-                .addTimers(
-                        TIMERS, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"))
+    void stageThatSharesTimersWithItsSourceIsRefusedWithoutFeedback() {
+        TestDriver driver = new TestDriver(createTimerSource()
+                .addRepartition(STAGE, StageWithTimersTest::cancelTimers)
                 .build());
+        driver.send(INPUT, "key", "cancel", 0);
+        driver.send(INPUT, "key", "cancel", 60_000);
 
-        driver.send(INPUT, "key", "", 0);
-        driver.send(INPUT, "key", "", 60_000);
-
+        assertThatThrownBy(driver::processInput).hasMessageContaining("addFeedback");
         assertThat(driver.readOutput(OUTPUT))
                 .as("the timer that a repartitioned record cancels")
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"MERGED", "UNMERGED", "UNTIMED"})
+    void secondStageCancelsATimerOfAnotherSource(InputMode mode) {
+        TestDriver driver = new TestDriver(
+                Application.builder()
+                        .addOutput(OUTPUT)
+                        .addTimers(
+                                TIMERS,
+                                task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"))
+                        .addInput(
+                                INPUT,
+                                mode,
+                                task -> record ->
+                                        task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000))
+                        .uses(TIMERS)
+                        .addInput(ROWS, InputMode.UNTIMED, Processors.forward(ADDED_STAGE))
+                        .addRepartition(ADDED_STAGE, Processors.forward(STAGE))
+                        .addRepartition(STAGE, StageWithTimersTest::cancelTimers)
+                        .uses(TIMERS)
+                        .build(),
+                2);
+        LongStream.of(0, 7, 60_000).forEach(timeMs -> driver.send(INPUT, "key", "", timeMs));
+        driver.send(ROWS, "key", "", 0);
+
+        assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getTimestampMs).containsExactly(30_007L);
+    }
+
     @Test
-    @KnownBug("order of the timer")
-    void timerFollowsItsStageWhenOnlyAProcessorChangesTheDepth() {
+    @KnownBug("results before the halt")
+    void undeclaredUseInALaterCallHaltsBeforeAnyWrongResult() {
+        TestDriver driver = new TestDriver(createTimerSource()
+                .addRepartition(STAGE, task -> record -> {
+                    if (record.getTimestampMs() > 0) {
+                        cancelTimers(task).process(record);
+                    }
+                })
+                .build());
+        LongStream.of(0, 7, 60_000).forEach(timeMs -> driver.send(INPUT, "key", "cancel", timeMs));
+
+        assertThatThrownBy(driver::processInput).hasMessageContaining("addFeedback");
+        assertThat(driver.readOutput(OUTPUT))
+                .map(InputRecord::getTimestampMs)
+                .as("results before the halt")
+                .doesNotContain(30_007L);
+    }
+
+    /** The source, which is added last, schedules a timer for each record, and forwards those with the value "cancel". */
+    private static ApplicationBuilder createTimerSource() {
+        return Application.builder()
+                .addOutput(OUTPUT)
+                .addTimers(
+                        TIMERS, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"))
+                .addInput(INPUT, InputMode.MERGED, task -> record -> {
+                    task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000);
+                    if (record.requireValue().equals("cancel")) {
+                        task.getOutput(STAGE).emit("key", "");
+                    }
+                });
+    }
+
+    private static Processor<String, String> cancelTimers(TaskContext task) {
+        return record -> task.getTimers(TIMERS).cancel("key", record.getTimestampMs() + 30_000);
+    }
+
+    @Test
+    void timerFollowsItsStageWhenAProcessorWritesToAnotherStage() {
         Function<Topic<String, String>, Application> createVersion = firstStage -> createTimerBuilder(OUTPUT)
                 .addInput(INPUT, InputMode.UNTIMED, Processors.forward(firstStage))
                 .addRepartition(ADDED_STAGE, Processors.forward(STAGE))
@@ -114,8 +188,7 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("order of two depths")
-    void stageMergesWritersOfDifferentDepthsThatLookItUpPerCall() {
+    void stageMergesWritersOfDifferentModesThatLookItUpPerCall() {
         TestDriver driver = new TestDriver(createTimerBuilder(OUTPUT)
                 .addInput(INPUT, InputMode.UNTIMED, StageWithTimersTest::forwardWithLookupPerCall)
                 .addInput(ROWS, InputMode.MERGED, StageWithTimersTest::forwardWithLookupPerCall)
@@ -126,7 +199,7 @@ class StageWithTimersTest {
         assertThat(driver.readOutput(OUTPUT))
                 .map(InputRecord::getValue)
                 .hasSize(2)
-                .as("order of two depths")
+                .as("order of two writers")
                 .containsExactly("early", "late");
     }
 
@@ -136,14 +209,12 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("order of the timer")
     void timerOfAnIdleTaskPrecedesAnAddedStageWithLookupsPerCall() {
         assertTimerOfAnIdleTaskPrecedesAnAddedStage(StageWithTimersTest::forwardWithLookupPerCall);
     }
 
     @Test
-    @KnownBug("row that the stage joins")
-    void stageIsNotRaisedAboveAStageThatLooksUpItsStorePerCall() {
+    void stageIsMergedWithAStageThatLooksUpItsStorePerCall() {
         Topic<String, String> emptyInput = Topic.of("empty", Serdes.String(), Serdes.String());
         TestDriver driver = new TestDriver(Application.builder()
                 .addStore(TABLE)
@@ -205,7 +276,6 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("order of the row")
     void declaredTableFeedsItsStageInOrderBeforeAnyTaskHasSharedItsStore() {
         TestDriver driver = new TestDriver(
                 createTimerBuilder(OUTPUT)
@@ -241,7 +311,6 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("row that the timer reads")
     void secondHandlerCallOfADueTimeThatLooksUpADeclaredTableFindsItsRows() {
         assertTimerFindsTheRowOfADeclaredTable(List.of("ignored", "key"));
     }
@@ -395,7 +464,7 @@ class StageWithTimersTest {
     }
 
     @Test
-    void stageCancelsATimerOfAnotherStageOfItsDepth() {
+    void stageCancelsATimerOfAnotherStage() {
         Topic<String, String> local = Topic.managed("local", Serdes.String(), Serdes.String());
         TestDriver driver = new TestDriver(
                 Application.builder()

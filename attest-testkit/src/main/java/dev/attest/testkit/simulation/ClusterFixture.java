@@ -1,6 +1,7 @@
 package dev.attest.testkit.simulation;
 
 import dev.attest.log.PublishedOffset;
+import dev.attest.log.TransactionId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -24,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * record|transactional TOPIC PARTITION OFFSET TIMESTAMP KEY VALUE [HEADER_KEY HEADER_VALUE]...
  * commit
  * start TOPIC PARTITION LOG_START_OFFSET
+ * producer ID EPOCH
+ * marker TOPIC PARTITION OFFSET commit|abort
  * </pre>
+ *
+ * <p>A {@code producer} line applies to the next {@code record} or {@code marker}, for transactions that keep their producer IDs.
  */
 public final class ClusterFixture {
 
@@ -36,6 +41,7 @@ public final class ClusterFixture {
     public static void loadFile(Path file, SimulatedCluster cluster, Scheduler scheduler) {
         try {
             SimulatedTransaction transaction = cluster.beginTransaction();
+            TransactionId producer = null;
             for (String line : Files.readAllLines(file)) {
                 String[] fields = line.split(" ", -1);
                 switch (fields[0]) {
@@ -54,7 +60,16 @@ public final class ClusterFixture {
                                         new PublishedOffset(Long.parseLong(fields[3]), fields[4])));
                     case "start" ->
                         cluster.getPartition(parsePartition(fields)).deleteBefore(Long.parseLong(fields[3]));
-                    case "record" -> cluster.append(prepareRecord(fields, cluster));
+                    case "producer" -> {
+                        producer = new TransactionId(Long.parseLong(fields[1]), Integer.parseInt(fields[2]));
+                        while (cluster.allocateProducerId() < producer.producerId()) {
+                            // No new producer may get this ID.
+                        }
+                    }
+                    case "record", "marker" -> {
+                        appendEntry(fields, producer, cluster);
+                        producer = null;
+                    }
                     case "transactional" -> transaction.append(prepareRecord(fields, cluster));
                     case "commit" -> {
                         transaction.commit();
@@ -69,8 +84,23 @@ public final class ClusterFixture {
         }
     }
 
-    /** Parses a record, and fills the offsets before it that compaction or truncation has removed. */
-    private static ProducerRecord<byte[], byte[]> prepareRecord(String[] fields, SimulatedCluster cluster) {
+    private static void appendEntry(String[] fields, @Nullable TransactionId producer, SimulatedCluster cluster) {
+        SimulatedPartition partition = cluster.getPartition(parsePartition(fields));
+        if (producer == null) {
+            cluster.append(prepareRecord(fields, cluster));
+        } else if (fields[0].equals("record")) {
+            var unused = partition.append(prepareRecord(fields, cluster), producer);
+        } else {
+            fillOffsets(fields, cluster);
+            partition.appendMarker(
+                    new TransactionId(producer.producerId(), producer.producerEpoch() + 1),
+                    fields[4].equals("commit"),
+                    /* coordinatorEpoch= */ 0);
+        }
+    }
+
+    /** Fills the offsets before an entry that compaction or truncation has removed. */
+    private static void fillOffsets(String[] fields, SimulatedCluster cluster) {
         TopicPartition name = parsePartition(fields);
         long offset = Long.parseLong(fields[3]);
         long endOffset = cluster.getPartition(name).getOffsets().end();
@@ -82,7 +112,11 @@ public final class ClusterFixture {
             cluster.append(new ProducerRecord<>(
                     name.topic(), name.partition(), "compacted".getBytes(StandardCharsets.UTF_8), null));
         }
+    }
 
+    private static ProducerRecord<byte[], byte[]> prepareRecord(String[] fields, SimulatedCluster cluster) {
+        fillOffsets(fields, cluster);
+        TopicPartition name = parsePartition(fields);
         ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(
                 name.topic(),
                 name.partition(),

@@ -30,7 +30,7 @@ public final class History {
             SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
             List<ConsumerRecord<byte[], byte[]>> outputs) {
         void applyTo(TaskModel model) {
-            model.prepareCommit(commit.header().progress().attributes().keySet());
+
             model.applyCommit(inputs, outputs);
         }
     }

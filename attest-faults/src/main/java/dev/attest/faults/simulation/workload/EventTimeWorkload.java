@@ -166,6 +166,9 @@ public final class EventTimeWorkload implements Workload {
                 .limit(taskCount)
                 .toList();
         inputsByTime.values().forEach(record -> applyInput(record, models));
+        if (topology != Topology.MERGED_INPUTS && !inputsByTime.isEmpty()) {
+            models.forEach(model -> model.advanceTime(inputsByTime.lastKey()));
+        }
         Map<String, List<String>> results = new TreeMap<>();
         for (int partition = 0; partition < taskCount; partition++) {
             results.put(
@@ -188,9 +191,7 @@ public final class EventTimeWorkload implements Workload {
             models.get(record.partition()).applyRow(key, value, record.timestamp());
             return;
         }
-        if (topology == Topology.TIMED_SOURCE) {
-            models.get(record.partition()).advanceTime(record.timestamp());
-        }
+
         for (String target : topology == Topology.TWO_STAGES ? taskKeys : List.of(key)) {
             models.get(selectPartition(target)).applyEvent(target, parseField(record, 1), record.timestamp());
         }

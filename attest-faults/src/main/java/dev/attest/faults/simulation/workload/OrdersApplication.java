@@ -81,7 +81,12 @@ record OrdersApplication(
                 .addRepartition(SALES, task -> record -> {
                     long amount = Long.parseLong(record.requireValue()
                             .substring(record.requireValue().indexOf(',') + 1));
-                    trace(task, record, addToValue(task.getKeyValueStore(REVENUE), record.requireKey(), amount));
+                    long revenue = addToValue(task.getKeyValueStore(REVENUE), record.requireKey(), amount);
+                    trace(
+                            task,
+                            record,
+                            record.getKey() + "=" + record.getValue() + " at " + record.getTimestampMs() + ": "
+                                    + revenue);
                 })
                 .addTimers(REMINDERS, task -> (customer, timeMs) -> {
                     KeyValueStore<String, Long> items = task.getKeyValueStore(ITEMS);

@@ -8,11 +8,14 @@ import dev.attest.faults.simulation.workload.OrdersApplication.Order;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +37,9 @@ final class OrdersModel implements TaskModel {
         }
     }
 
+    /** {@code content} has the form of {@link #describeRecord}. */
+    private record ProcessedSale(String content, long sequence) {}
+
     private record Visits(long count, long expiryMs) {}
 
     private static final String SALES_TOPIC = OrdersApplication.SALES.resolveName(Workload.APPLICATION_ID);
@@ -50,25 +56,21 @@ final class OrdersModel implements TaskModel {
     private final TreeMap<Due, Long> windowsByCloseTime = new TreeMap<>();
     private final List<String> expectedSales = new ArrayList<>();
     private final List<ConsumerRecord<byte[], byte[]>> bufferedSales = new ArrayList<>();
-    private final ReachedTimes reachedTimes;
+    private final Map<Long, ProcessedSale> uncoveredSales = new HashMap<>();
+    private final Map<String, Long> saleSequencesBySource = new HashMap<>();
+    private final NavigableSet<Long> possibleTimesMs;
     private long streamTimeMs;
 
     /** The stream time that sales see, which follows that of the sources. */
     private long salesTimeMs;
 
-    private boolean isBuffering;
+    private long processedSaleCount;
 
-    OrdersModel(OrdersApplication application, int partition, ReachedTimes reachedTimes) {
-        this.reachedTimes = reachedTimes;
+    OrdersModel(OrdersApplication application, int partition, NavigableSet<Long> possibleTimesMs) {
+        this.possibleTimesMs = possibleTimesMs;
         this.application = application;
         this.periodMs = application.periodMs();
         this.partition = partition;
-    }
-
-    @Override
-    public void prepareCommit(Set<String> attributeNames) {
-        salesTimeMs = isBuffering ? salesTimeMs : streamTimeMs;
-        isBuffering |= attributeNames.contains("stage-time");
     }
 
     @Override
@@ -86,11 +88,11 @@ final class OrdersModel implements TaskModel {
             Deque<ConsumerRecord<byte[], byte[]>> queue = new ArrayDeque<>();
             queues.put(topic, queue);
             for (ConsumerRecord<byte[], byte[]> record : records) {
-                reachedTimes.addProcessedRecord(record);
+
                 if (topic.equals(OrdersApplication.ORDERS.name())
                         && Order.parse(getText(record.value())).isBad()) {
                     expectedDeadLetters.add(describeRecord(record));
-                } else if (isBuffering && topic.equals(SALES_TOPIC)) {
+                } else if (topic.equals(SALES_TOPIC)) {
                     bufferedSales.add(record);
                 } else {
                     queue.add(record);
@@ -99,6 +101,7 @@ final class OrdersModel implements TaskModel {
         });
         expectedSales.clear();
         selectTopic(outputs, OrdersApplication.TRACE.name()).forEach(line -> followLine(getText(line.value()), queues));
+        matchSales();
         queues.forEach((topic, queue) ->
                 TaskModel.checkEqual(0, queue.size(), () -> "the number of skipped records of " + topic));
         TaskModel.checkEqual(
@@ -118,26 +121,40 @@ final class OrdersModel implements TaskModel {
 
     @Override
     public void checkState(CommittedState state) {
-        long timeMs = state.getStreamTimeMs();
+        long maxTimeMs = state.getStreamTimeMs();
         TaskModel.checkEqual(
-                true, timeMs >= streamTimeMs, () -> "whether stream time " + timeMs + " has reached " + streamTimeMs);
+                true,
+                maxTimeMs >= streamTimeMs,
+                () -> "whether stream time " + maxTimeMs + " has reached " + streamTimeMs);
         checkStore(state, OrdersApplication.PROFILE_TABLE, profiles);
         checkStore(state, OrdersApplication.ITEMS, items);
         checkStore(state, OrdersApplication.REVENUE, revenue);
-        SortedMap<String, Long> liveVisits = new TreeMap<>();
-        visits.forEach((customer, entry) ->
-                liveVisits.compute(customer, (key, absent) -> timeMs <= entry.expiryMs() ? entry.count() : null));
-        checkStore(state, application.visits(), liveVisits);
         windowsByCloseTime.forEach((due, sum) -> TaskModel.checkEqual(
                 sum,
                 state.getWindowValue(application.spending(), due.customer(), due.timeMs() - 3 * periodMs),
                 () -> "the window " + due));
-        orderTimestampsMs
-                .keySet()
-                .forEach(pair -> TaskModel.checkEqual(
-                        isSeen(pair, timeMs),
-                        state.containsMember(application.seenOrders(), pair.get(0), pair.get(1)),
-                        () -> "the presence of " + pair));
+        List<Object> liveEntries = List.of(
+                state.getKeyValueStore(application.visits()).scan(null, null).toList(),
+                orderTimestampsMs.keySet().stream()
+                        .filter(pair -> state.containsMember(application.seenOrders(), pair.get(0), pair.get(1)))
+                        .toList());
+        // A bad order advances the time of these stores without a trace line.
+        long timeMs = possibleTimesMs.subSet(streamTimeMs, true, maxTimeMs, true).stream()
+                .filter(candidateMs -> listLiveEntries(candidateMs).equals(liveEntries))
+                .findFirst()
+                .orElse(streamTimeMs);
+        TaskModel.checkEqual(listLiveEntries(timeMs), liveEntries, () -> "the list of visits and seen orders");
+    }
+
+    private List<Object> listLiveEntries(long timeMs) {
+        return List.of(
+                visits.entrySet().stream()
+                        .filter(entry -> timeMs <= entry.getValue().expiryMs())
+                        .map(entry -> Map.entry(entry.getKey(), entry.getValue().count()))
+                        .toList(),
+                orderTimestampsMs.keySet().stream()
+                        .filter(pair -> isSeen(pair, timeMs))
+                        .toList());
     }
 
     private static <V> void checkStore(
@@ -150,6 +167,11 @@ final class OrdersModel implements TaskModel {
 
     private void followLine(String line, Map<String, Deque<ConsumerRecord<byte[], byte[]>>> queues) {
         String[] fields = line.split("\\|", 4);
+
+        if (fields[0].equals(SALES_TOPIC)) {
+            processSale(Long.parseLong(fields[1]), Long.parseLong(fields[2]), fields[3]);
+            return;
+        }
         long timerMs = timers.isEmpty() ? Long.MAX_VALUE : timers.first().timeMs();
         long windowMs = windowsByCloseTime.isEmpty()
                 ? Long.MAX_VALUE
@@ -158,20 +180,23 @@ final class OrdersModel implements TaskModel {
         streamTimeMs = Math.max(streamTimeMs, Math.min(Long.parseLong(fields[2]), Math.min(timerMs, windowMs)));
         String expected;
         if (Math.min(timerMs, windowMs) <= streamTimeMs) {
-            reachedTimes.addTime(Math.min(timerMs, windowMs));
+            possibleTimesMs.add(Math.min(timerMs, windowMs));
             boolean isTimer = timerMs == windowMs ? fields[0].equals("timer") : timerMs < windowMs;
             expected = isTimer ? fireTimer() : closeWindow();
-        } else if (isBuffering && fields[0].equals(SALES_TOPIC)) {
-            expected = processBufferedSale(Long.parseLong(fields[1]), Long.parseLong(fields[2]));
+
         } else {
             Deque<ConsumerRecord<byte[], byte[]>> queue = queues.get(fields[0]);
             expected = queue == null || queue.isEmpty() ? "no line" : processRecord(queue.remove());
         }
         TaskModel.checkEqual(expected, line, () -> "the trace line");
+        checkTimeIsPossible(streamTimeMs);
+    }
+
+    private void checkTimeIsPossible(long timeMs) {
         TaskModel.checkEqual(
                 true,
-                reachedTimes.containsTime(Long.parseLong(fields[2])),
-                () -> "whether a committed record or handler has the stream time of line " + line);
+                possibleTimesMs.contains(timeMs),
+                () -> "whether a committed record or handler has stream time " + timeMs);
     }
 
     private String fireTimer() {
@@ -195,31 +220,50 @@ final class OrdersModel implements TaskModel {
         Object result = "";
         if (record.topic().equals(OrdersApplication.ORDERS.name())) {
             result = processOrder(key, Order.parse(getText(record.value())), record.timestamp());
-        } else if (record.topic().equals(OrdersApplication.PROFILES.name())) {
-            profiles.compute(key, (customer, previous) -> record.value() == null ? null : getText(record.value()));
         } else {
-            result = addRevenue(record);
+            profiles.compute(key, (customer, previous) -> record.value() == null ? null : getText(record.value()));
         }
         return formatLine(record.topic(), record.offset(), result);
     }
 
-    /** The sale at {@code offset} must be the first buffered one of its source task. */
-    private String processBufferedSale(long offset, long timeMs) {
-        Set<String> sources = new HashSet<>();
-        for (int index = 0; index < bufferedSales.size(); index++) {
-            ConsumerRecord<byte[], byte[]> sale = bufferedSales.get(index);
-            if (sources.add(getText(sale.value()).split(",", -1)[0]) && sale.offset() == offset) {
-                bufferedSales.remove(index);
-                salesTimeMs = Math.max(salesTimeMs, Math.max(timeMs, sale.timestamp()));
-                return SALES_TOPIC + "|" + offset + "|" + salesTimeMs + "|" + addRevenue(sale);
-            }
-        }
-        return "no line";
+    /** {@code result} is "product=source,amount at timestamp: revenue". */
+    private void processSale(long offset, long timeMs, String result) {
+        String[] fields = result.split("=|,| at |: ", -1);
+        salesTimeMs = Math.max(salesTimeMs, Math.max(timeMs, Long.parseLong(fields[3])));
+        checkTimeIsPossible(timeMs);
+        TaskModel.checkEqual(salesTimeMs, timeMs, () -> "the stream time of sale " + result);
+        TaskModel.checkEqual(
+                revenue.merge(fields[0], Long.parseLong(fields[2]), Long::sum),
+                Long.valueOf(fields[4]),
+                () -> "the revenue after sale " + result);
+        ProcessedSale sale = new ProcessedSale(result.substring(0, result.indexOf(':')), processedSaleCount++);
+        TaskModel.checkEqual(null, uncoveredSales.put(offset, sale), () -> "the earlier call for offset " + offset);
     }
 
-    private long addRevenue(ConsumerRecord<byte[], byte[]> sale) {
-        return revenue.merge(
-                getText(sale.key()), Long.parseLong(getText(sale.value()).split(",", -1)[1]), Long::sum);
+    /**
+     * The position in the stage can pass a sale before or after its call. Once both have happened, the call must have had that
+     * record, and have followed those of the earlier sales of its source task.
+     */
+    private void matchSales() {
+        Set<String> waitingSources = new HashSet<>();
+        for (Iterator<ConsumerRecord<byte[], byte[]>> sales = bufferedSales.iterator(); sales.hasNext(); ) {
+            ConsumerRecord<byte[], byte[]> sale = sales.next();
+            String source = getText(sale.value()).split(",", -1)[0];
+            ProcessedSale processed = uncoveredSales.remove(sale.offset());
+            if (processed == null) {
+                waitingSources.add(source);
+                continue;
+            }
+            sales.remove();
+            TaskModel.checkEqual(
+                    describeRecord(sale), processed.content(), () -> "the sale at offset " + sale.offset());
+            TaskModel.checkEqual(
+                    true,
+                    !waitingSources.contains(source)
+                            && saleSequencesBySource.merge(source, processed.sequence(), Math::max)
+                                    == processed.sequence(),
+                    () -> "whether offset " + sale.offset() + " follows the earlier sales of task " + source);
+        }
     }
 
     private Object processOrder(String customer, Order order, long timestampMs) {
@@ -235,7 +279,7 @@ final class OrdersModel implements TaskModel {
             items.put(customer + "/" + order.product(), order.amount());
             timers.add(new Due(periodStartMs + periodMs, customer));
             // A handler that fails leaves stream time at its timer, without a trace line.
-            reachedTimes.addTime(periodStartMs + periodMs);
+            possibleTimesMs.add(periodStartMs + periodMs);
         }
         boolean isOnTime = false;
         for (long closeMs : List.of(periodStartMs + 2 * periodMs, periodStartMs + 3 * periodMs)) {

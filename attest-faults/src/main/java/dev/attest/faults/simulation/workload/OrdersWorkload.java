@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -14,7 +16,9 @@ public final class OrdersWorkload implements Workload {
     private final OrdersApplication application;
     private final ApplicationProgram program;
     private final long keyCount;
-    private final ReachedTimes reachedTimes = new ReachedTimes();
+
+    /** The values that a stream time can have so far. A floor can give any task the timestamp of any input record. */
+    private final NavigableSet<Long> possibleTimesMs = new TreeSet<>();
 
     public OrdersWorkload(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -47,10 +51,7 @@ public final class OrdersWorkload implements Workload {
                 "product-" + scheduler.drawLogUniform(keyCount),
                 scheduler.getRandom().nextLong(-300, 1_000),
                 scheduler.drawChance(0.05));
-        if (order.isBad()) {
-            // It stays first for seconds, also where damage to the log has hidden which record is first.
-            reachedTimes.addTime(timestampMs);
-        }
+
         return new ProducerRecord<>(
                 OrdersApplication.ORDERS.name(),
                 partition,
@@ -70,11 +71,11 @@ public final class OrdersWorkload implements Workload {
 
     @Override
     public void observeInput(ConsumerRecord<byte[], byte[]> record) {
-        reachedTimes.addUnprocessedRecord(record);
+        possibleTimesMs.add(record.timestamp());
     }
 
     @Override
     public TaskModel createModel(int partition) {
-        return new OrdersModel(application, partition, reachedTimes);
+        return new OrdersModel(application, partition, possibleTimesMs);
     }
 }

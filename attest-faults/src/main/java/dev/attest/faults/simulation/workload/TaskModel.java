@@ -3,7 +3,6 @@ package dev.attest.faults.simulation.workload;
 import dev.attest.api.CommittedState;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one task must compute. Each method throws {@link AssertionError} on a difference. */
 public interface TaskModel {
-    /** Precedes {@link #applyCommit}, with the names of that commit's attributes. */
-    default void prepareCommit(Set<String> attributeNames) {}
 
     /** Returns the number of records of a repartition stage that commits cover, and that have no result yet. */
     default int getBufferedCount() {

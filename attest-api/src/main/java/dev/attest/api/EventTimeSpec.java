@@ -1,0 +1,25 @@
+package dev.attest.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an application declares about the order of its calls behind repartition stages.
+ *
+ * @param inputUses by input, the arguments of {@link ApplicationBuilder#uses}
+ * @param handlerUses the same, by the name of the timers or windows
+ * @param feedbackDelays by stage, the delay of {@link ApplicationBuilder#addFeedback}
+ * @param maxDelay see {@link ApplicationBuilder#setMaxDelay}; null if it is not set
+ * @param requiresDeterminism see {@link ApplicationBuilder#requireDeterminism}
+ */
+public record EventTimeSpec(
+        Map<Topic<?, ?>, List<Resource>> inputUses,
+        Map<String, List<Resource>> handlerUses,
+        Map<Topic<?, ?>, Duration> feedbackDelays,
+        @Nullable Duration maxDelay,
+        boolean requiresDeterminism) {
+    /** Declares nothing. */
+    public static final EventTimeSpec DEFAULT = new EventTimeSpec(Map.of(), Map.of(), Map.of(), null, false);
+}

@@ -1,0 +1,42 @@
+package dev.attest.faults.eventtime;
+
+import java.util.Comparator;
+
+/** The specification's logical time. */
+record CallTime(long ms, long round, long pass) implements Comparable<CallTime> {
+    static final CallTime ZERO = ofTimestamp(0);
+
+    private static final Comparator<CallTime> ORDER = Comparator.comparingLong(CallTime::ms)
+            .thenComparingLong(CallTime::round)
+            .thenComparingLong(CallTime::pass);
+
+    static CallTime ofTimestamp(long timestampMs) {
+        return new CallTime(timestampMs, 0, 0);
+    }
+
+    static CallTime ofDueTime(long dueMs) {
+        return new CallTime(dueMs, -1, 0);
+    }
+
+    CallTime raiseTo(CallTime minimum) {
+        return compareTo(minimum) < 0 ? minimum : this;
+    }
+
+    CallTime getNextRound() {
+        return new CallTime(ms, round + 1, 0);
+    }
+
+    CallTime addFeedbackDelay(long delayMs) {
+        return delayMs == 0 ? new CallTime(ms, round, pass + 1) : ofTimestamp(ms + delayMs);
+    }
+
+    @Override
+    public int compareTo(CallTime other) {
+        return ORDER.compare(this, other);
+    }
+
+    @Override
+    public String toString() {
+        return "(" + ms + ", " + round + ", " + pass + ")";
+    }
+}

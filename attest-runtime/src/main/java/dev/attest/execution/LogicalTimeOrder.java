@@ -1,0 +1,384 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.InputMode;
+import dev.attest.program.EventTimeState;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.FailurePolicy;
+import dev.attest.program.LogQueries;
+import dev.attest.program.LogicalTime;
+import dev.attest.program.OrderKey;
+import dev.attest.program.ProcessingException;
+import dev.attest.program.RecordCounts;
+import dev.attest.program.RecordId;
+import dev.attest.program.TimeReport;
+import dev.attest.runtime.Clock;
+import dev.attest.runtime.Stall;
+import dev.attest.store.FeatureLevel;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the calls of a job with ordered stages. Each {@link Operator} makes the call with the lowest {@link OrderKey}, once none
+ * of its inputs can supply a lower one ({@code journal/logical-time.md}).
+ */
+final class LogicalTimeOrder implements CallOrder {
+    static final Stall UPGRADE_PENDING =
+            new Stall(Stall.Cause.UPGRADE_PENDING, "ordered stages need feature level 4. See 'attest upgrade'", 0);
+
+    private final TaskParts parts;
+    private final TaskScope scope;
+    private final LogQueries queries;
+    private final Clock clock;
+    private final Callers callers;
+    private final UseTracker uses;
+    private final TaskProgress progress;
+    private final StageSender sender;
+    private final IdleFloors floors;
+    private final StageReader reader;
+    private final RowVersions versions;
+    private final Level3Buffer formerBuffer;
+    private final List<Caller> tableReaders;
+    private final List<SourceCaller> heldSources;
+
+    /** No further call that can read a table has a lower key. */
+    private OrderKey minReaderKey = OrderKey.MIN;
+
+    private @Nullable TimeReport committedReport;
+
+    LogicalTimeOrder(TaskParts parts, String applicationId) {
+        this.parts = parts;
+        scope = parts.scope();
+        ExecutionContext context = parts.context();
+        Application application = parts.application();
+        queries = context.queries();
+        clock = context.clock();
+        EventTimeState committed = Level3Times.loadState(parts);
+        callers = new Callers(application, parts.inputs(), parts.scheduler(), committed, context);
+        uses = new UseTracker(parts, applicationId, callers, committed);
+        progress = new TaskProgress(callers, committed, context.progress());
+        sender = new StageSender(scope.getTransaction(), progress, application.eventTime(), context);
+        floors = new IdleFloors(application, callers.sources, scope.getTime(), context);
+        reader = new StageReader(
+                callers.stages.stream().map(StageCaller::getInput).toList(), clock);
+        versions = new RowVersions(context.state().getKeyValueStore(BufferKeys.STORE.name()), scope.getTransaction());
+        formerBuffer = new Level3Buffer(parts, reader.listInputs(), versions);
+        tableReaders =
+                callers.all.stream().filter(caller -> !callers.isTable(caller)).toList();
+        heldSources =
+                callers.sources.stream().filter(SourceCaller::isHandoverPending).toList();
+        scope.getAccess().setUseListener(uses);
+        scope.setStageHeaders(sender);
+        bindStores();
+    }
+
+    private void bindStores() {
+        for (String name : StoreLayout.listNames(parts.application())) {
+            NodeClock storeClock = callers.getClock(EventTimeState.nameStore(name));
+            List<SourceCaller> tableInputs = callers.tables.get(EventTimeState.nameStore(name));
+            TaskTime.StoreTime time = scope.getTime().getStoreTime(name);
+            if (tableInputs == null) {
+                time.followOperator(() -> storeClock.getKey().getStreamTimeMs());
+            } else {
+                time.followReaders(
+                        () -> OrderKey.min(storeClock.getKey(), minReaderKey).getStreamTimeMs());
+                String storedName = StoreLayout.getName(Objects.requireNonNull(
+                        tableInputs.get(0).getRunner().getBinding().findMaterializedStore()));
+                scope.getStores()
+                        .addVersionedTable(
+                                storedName,
+                                new VersionedTable(
+                                        storedName,
+                                        scope.getEntries(storedName),
+                                        tableInputs.stream()
+                                                .<InputRunner<?, ?>>map(SourceCaller::getRunner)
+                                                .toList(),
+                                        versions,
+                                        new VersionedTable.Keys(
+                                                sender::getCallKey, storeClock::getKey, () -> minReaderKey)));
+            }
+        }
+    }
+
+    @Override
+    public boolean runSlices() {
+        if (!queries.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+            return false;
+        }
+        if (!formerBuffer.isConverted()) {
+            return parts.slices().runSlice(formerBuffer::convertEntries);
+        }
+        if (uses.findGraph() == null) {
+            parts.inputs().forEach(InputRunner::probeFactory);
+            parts.scheduler().createHandlers();
+        }
+        var unused = uses.requireGraph();
+        progress.beginSlice(queries);
+        Slices slices = parts.slices();
+        boolean hasWorked = slices.runSlice(() -> reader.runStep(progress.getBufferBytes(), /* maySpill= */ false));
+        callers.stages.forEach(stage -> stage.pollWatermark(queries.getWatermarks()));
+        callers.all.forEach(caller -> caller.refreshHead(clock));
+        hasWorked |= slices.runSlice(this::runNextCall);
+        minReaderKey = tableReaders.stream().map(Caller::getCallKey).reduce(OrderKey.MAX, OrderKey::min);
+        hasWorked |= slices.runSlice(
+                () -> versions.purgeVersion(minReaderKey) || parts.scheduler().runNextPurge() ? 1 : 0);
+        // The watermark that releases the waiting records applies only after the further ones.
+        hasWorked = hasWorked || slices.runSlice(() -> reader.runStep(progress.getBufferBytes(), /* maySpill= */ true));
+        floors.awaitIdleTime(callers.all);
+        floors.requestFloors(progress.getStopTime());
+        progress.raiseHighestTime(floors.getAwaitedTime());
+        if (!slices.hasUndrainedWork()) {
+            slices.setUndrainedWork(!progress.createReport(uses.requireGraph(), queries.getWatermarks())
+                    .equals(committedReport));
+        }
+        return hasWorked;
+    }
+
+    /** Of the operators that can run, the one with the lowest key goes first. Returns the units of work. */
+    private long runNextCall() {
+        while (true) {
+            List<Operator> operators = uses.requireGraph().listOperators();
+            Operator nextOperator = null;
+            Caller next = null;
+            for (int index = 0; index < operators.size(); index++) {
+                Caller caller = selectRunnable(operators.get(index));
+                if (caller != null && (next == null || caller.getHead().isBefore(next.getHead()))) {
+                    nextOperator = operators.get(index);
+                    next = caller;
+                }
+            }
+            if (next == null || nextOperator == null) {
+                return 0;
+            }
+            long units = tryCall(next, nextOperator, next.getCallKey());
+            if (units == 0 && next instanceof InputCaller input && input.isReady()) {
+                units = runPrecedingRecord(input);
+            }
+            if (units > 0) {
+                return units;
+            }
+            next.deferCall();
+        }
+    }
+
+    private @Nullable Caller selectRunnable(Operator operator) {
+        // A pending handover holds the watermark back, and can need any further record.
+        boolean mayAwaitWatermark =
+                heldSources.isEmpty() || heldSources.stream().noneMatch(Caller::isAwaitingHandover);
+        Caller caller = operator.selectCaller(mayAwaitWatermark);
+        if (caller == null || !caller.getHead().time().isBefore(progress.getStopTime())) {
+            return null;
+        }
+        Caller blocker = operator.getBlocker();
+        if (blocker != null) {
+            if (!blocker.isReady() && caller instanceof SourceCaller source && !source.isTimedByEmission()) {
+                floors.awaitFloor(source);
+            }
+            return null;
+        }
+        return mayAwaitWatermark && operator.isThrottled() ? null : caller;
+    }
+
+    /** Runs a record for which a priority input or a replay makes {@code gated} wait, ahead of its own time. */
+    private long runPrecedingRecord(InputCaller gated) {
+        for (SourceCaller source : callers.sources) {
+            if (!source.equals(gated)
+                    && (source.getRunner().getMode() == InputMode.PRIORITY || gated.isReplayActive())) {
+                source.refreshHead(clock);
+                Operator operator = uses.requireGraph().getOperator(source);
+                OrderKey key = OrderKey.max(
+                        operator.computeLowerBound(), source.getClock().getKey());
+                long units = source.isReady() ? tryCall(source, operator, key) : 0;
+                if (units > 0) {
+                    return units;
+                }
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the units of work, or 0 if the call must wait. */
+    private long tryCall(Caller caller, Operator operator, OrderKey key) {
+        long units = 1;
+        try {
+            if (caller instanceof InputCaller input) {
+                if (!input.admitHead()) {
+                    return 0;
+                }
+                units = callProcessor(input, operator, key);
+            } else {
+                beginCall(caller, operator, key, null);
+                if (!operator.tableInputs.isEmpty()) {
+                    parts.tables().admitHandler(key.getStreamTimeMs());
+                }
+                parts.scheduler().runFirst(((HandlerCaller) caller).getSchedule());
+                completeCall(operator, key);
+            }
+        } catch (PendingAnswerException e) {
+            if (!e.equals(PendingAnswerException.REPETITION)) {
+                caller.beginWait(e, clock);
+                return 0;
+            }
+        } finally {
+            uses.endCall();
+            scope.endStep();
+        }
+        // The handlers come first: until the caller's head advances, it covers the timers that the call has scheduled.
+        for (int index = 0; index < operator.callers.size(); index++) {
+            if (operator.callers.get(index) instanceof HandlerCaller handler) {
+                handler.refreshHead(clock);
+            }
+        }
+        caller.refreshHead(clock);
+        return units;
+    }
+
+    private long callProcessor(InputCaller caller, Operator operator, OrderKey key) {
+        InputRunner<?, ?> runner = caller.getRunner();
+        SourceCaller source = caller instanceof SourceCaller found ? found : null;
+        boolean isUntimed = source != null && source.isTimedByEmission();
+        boolean isDelayed = source != null && checkDelay(source);
+        beginCall(caller, operator, key, isUntimed ? source : null);
+        if (!operator.tableInputs.isEmpty() || runner.getBinding().findMaterializedStore() != null) {
+            parts.tables().admitRecord(runner);
+        }
+        runner.getChecks().beginFirstRecord();
+        if (source != null && !isUntimed) {
+            // A priority record can run ahead of its time.
+            scope.getTime().raiseWriteTime(source.getHead().time().ms());
+            progress.raiseHighestTime(source.getHead().time());
+        }
+        long units = parts.calls().processFirst(runner);
+        caller.completeCall();
+        completeCall(operator, source != null && isUntimed ? createUntimedKey(source) : key);
+        if (isDelayed) {
+            progress.countDelayedRecord();
+        }
+        return units;
+    }
+
+    /** Returns whether a floor has raised the head of {@code source}, unless the application forbids that. */
+    private boolean checkDelay(SourceCaller source) {
+        boolean isDelayed = source.isHeadDelayed();
+        if (isDelayed && parts.application().eventTime().requiresDeterminism()) {
+            RecordId record = new RecordId(
+                    source.getTopic(),
+                    scope.getPartition(),
+                    source.getRunner().getQueue().getFirstOffset());
+            FailurePolicy.Removal removal = scope.getFailurePolicy().getRemoval();
+            if (removal == null || !removal.record().equals(record)) {
+                throw new ProcessingException(record, source.createDelayFailure());
+            }
+        }
+        return isDelayed;
+    }
+
+    /** Leaves the floor out, which depends on the schedule even if no record is delayed. */
+    private static OrderKey createUntimedKey(SourceCaller source) {
+        return OrderKey.max(
+                source.getClock().getKey(),
+                new OrderKey(LogicalTime.fromTimestamp(source.getMaxTimestampMs()), source.getIndex()));
+    }
+
+    private void beginCall(Caller caller, Operator operator, OrderKey key, @Nullable SourceCaller untimedSource) {
+        scope.resumeStep(caller.takeAnsweredWait());
+        OrderKey visibleKey = untimedSource == null ? key : createUntimedKey(untimedSource);
+        scope.getTime().beginOrderedCall(visibleKey.getStreamTimeMs(), untimedSource != null);
+        uses.beginCall(caller, operator);
+        sender.beginCall(operator, key, untimedSource);
+    }
+
+    private void completeCall(Operator operator, OrderKey key) {
+        operator.recordCall(key);
+        progress.recordCall(key.time());
+        scope.getTime().raiseStreamTime(key.getStreamTimeMs());
+    }
+
+    @Override
+    public List<StageInput> listStageInputs() {
+        return reader.listInputs();
+    }
+
+    @Override
+    public List<Stall> listWaits(long nowMs) {
+        if (!queries.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+            return List.of(UPGRADE_PENDING);
+        }
+        return Stream.concat(
+                        callers.all.stream().map(caller -> caller.findStall(nowMs)),
+                        Stream.ofNullable(reader.findStall(nowMs)))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    @Override
+    public @Nullable Stall findTimeStall() {
+        OperatorGraph graph = uses.findGraph();
+        Caller awaited = graph == null ? null : findAwaitedInput(graph);
+        if (awaited == null) {
+            return null;
+        }
+        String description = awaited instanceof StageCaller stage
+                ? queries.getWatermarks().describeWait(stage.getTopic())
+                : "event time waits until " + awaited.getNode()
+                        + " has a later record, or has none and the brokers' clock"
+                        + " less the maximum delay has passed the next call";
+        return new Stall(Stall.Cause.STAGE_PENDING, description, 0);
+    }
+
+    private @Nullable Caller findAwaitedInput(OperatorGraph graph) {
+        LogicalTime highestTime = LogicalTime.max(
+                progress.getHighestTime(), queries.getWatermarks().getHighestTime());
+        for (Operator operator : graph.listOperators()) {
+            Caller first = operator.selectCaller(/* waitsForProbes= */ true);
+            if (first != null && !highestTime.isBefore(first.getHead().time())) {
+                if (operator.getBlocker() != null) {
+                    return operator.getBlocker();
+                }
+                for (SendWindow output : operator.outputs) {
+                    if (output.isFull()) {
+                        return output.getStage();
+                    }
+                }
+            }
+        }
+        return callers.stages.stream()
+                .filter(stage -> !stage.getInput().isEmpty())
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
+    public long getMinCallTimeMs() {
+        return minReaderKey.getStreamTimeMs();
+    }
+
+    @Override
+    public @Nullable TimeReport prepareCommit(Map<String, String> attributes) {
+        OperatorGraph graph = uses.findGraph();
+        if (graph == null) {
+            return null;
+        }
+        TimeReport report = progress.createReport(graph, queries.getWatermarks());
+        for (StageCaller stage : callers.stages) {
+            stage.raisePromise(Objects.requireNonNull(report.promises().get(stage.getTopic())));
+            stage.getInput().saveAttribute(attributes);
+        }
+        new EventTimeState(
+                        callers.getLastKeys(),
+                        callers.sources.stream()
+                                .collect(Collectors.toMap(SourceCaller::getTopic, SourceCaller::getState)),
+                        callers.stages.stream().collect(Collectors.toMap(StageCaller::getTopic, StageCaller::getState)),
+                        uses.getLearnedUses(),
+                        report.highestTime())
+                .saveAttribute(attributes);
+        RecordCounts.saveDelayedCount(progress.getDelayedCount(), attributes);
+        Level3Times.removeAttributes(attributes);
+        committedReport = report;
+        return report;
+    }
+}

@@ -1,0 +1,124 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.InputMode;
+import dev.attest.log.FetchedRecords;
+import dev.attest.program.LogicalTime;
+import dev.attest.program.StageKey;
+import dev.attest.store.KeyValueBuffer;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the records of one stage that have no logical time, because an earlier release or another producer wrote them. A record's
+ * <em>merge time</em> is the largest timestamp among it and the earlier ones of its sender, whose order is thus kept.
+ */
+final class MergeTimes {
+    private static final byte HEADER_VERSION = 1;
+    private static final int HEADER_BYTES = 2 + Long.BYTES + Integer.BYTES;
+
+    /** If a stage merges a record at a higher depth, the first byte of its source ID is this value less its own depth. */
+    private static final int RAISED_DEPTH_BASE = 64;
+
+    /** {@code depth} is 1 for the records of a source, and 0 for those without a header. */
+    private record Sender(int task, int depth) {}
+
+    private final KeyValueBuffer store;
+    private final long topicId;
+    private final Application application;
+    private @Nullable Map<Sender, LogicalTime> times;
+    private LogicalTime maxTime = LogicalTime.MIN;
+
+    MergeTimes(KeyValueBuffer store, String topic, Application application) {
+        this.store = store;
+        this.application = application;
+        topicId = BufferKeys.computeId(topic);
+    }
+
+    /** Returns the highest time that this execution has assigned or loaded. No source reports it. */
+    LogicalTime getMaxTime() {
+        return maxTime;
+    }
+
+    /** Returns the key of the record at {@code index}, whose valid timestamp is {@code timestampMs}. */
+    StageKey assignKey(FetchedRecords records, int index, long timestampMs) {
+        LogicalTime time = LogicalTime.fromTimestamp(timestampMs);
+        ByteBuffer header = StageHeader.findValue(records, index);
+        if (header == null || header.remaining() < HEADER_BYTES || header.get() != HEADER_VERSION) {
+            return recordTime(new Sender(0, 0), time, records.getOffset(index));
+        }
+        int depth = header.get();
+        long sourceId = header.getLong();
+        int unusedLayoutId = header.getInt();
+        long dueTimeMs = header.remaining() == Long.BYTES ? header.getLong() : 0;
+        return assignKey(
+                LogicalTime.max(time, new LogicalTime(dueTimeMs, -1, 0)), depth, sourceId, records.getOffset(index));
+    }
+
+    StageKey assignKey(LogicalTime time, int depth, long sourceId, long offset) {
+        int firstByte = (int) (sourceId >>> 56);
+        int task = Math.max(0, (int) ((sourceId >>> Integer.SIZE) & 0xFF_FFFF) - 1);
+        return recordTime(new Sender(task, firstByte == 0 ? depth : RAISED_DEPTH_BASE - firstByte), time, offset);
+    }
+
+    private StageKey recordTime(Sender sender, LogicalTime time, long offset) {
+        LogicalTime mergeTime = loadTimes().merge(sender, time, LogicalTime::max);
+        maxTime = LogicalTime.max(maxTime, mergeTime);
+        store.put(
+                encodeKey(sender),
+                BufferKeys.finishKey(BufferKeys.putTime(ByteBuffer.allocate(BufferKeys.TIME_BYTES), mergeTime)));
+        return new StageKey(mergeTime, sender.task(), 0, offset);
+    }
+
+    /** Keeps a source's record after those that it sent before the upgrade, whose timestamps the sender has not stored. */
+    StageKey raiseKey(StageKey key) {
+        LogicalTime mergeTime = loadTimes().isEmpty() ? null : loadTimes().get(new Sender(key.task(), 1));
+        return mergeTime != null && key.time().isBefore(mergeTime) && hadDepth0(key.callerIndex())
+                ? new StageKey(mergeTime, key.task(), 0, key.offset())
+                : key;
+    }
+
+    /** Beside an {@code UNTIMED} or {@code UNMERGED} source, a {@code MERGED} one had depth 1. */
+    private boolean hadDepth0(int callerIndex) {
+        var inputs = application.inputs();
+        return callerIndex < inputs.size()
+                && !application.isStage(inputs.get(callerIndex))
+                && (inputs.get(callerIndex).mode() != InputMode.MERGED
+                        || inputs.stream()
+                                .filter(input -> !application.isStage(input))
+                                .noneMatch(source ->
+                                        source.mode() == InputMode.UNTIMED || source.mode() == InputMode.UNMERGED));
+    }
+
+    /** Deletes the times once a record after them is processed. A key below them is then passed, whether raised or not. */
+    void purgeTimes(LogicalTime processedTime) {
+        if (times != null && !times.isEmpty() && maxTime.isBefore(processedTime)) {
+            times.keySet().forEach(sender -> store.delete(encodeKey(sender)));
+            times.clear();
+        }
+    }
+
+    private Map<Sender, LogicalTime> loadTimes() {
+        if (times == null) {
+            Map<Sender, LogicalTime> loaded = new HashMap<>();
+            byte[] prefix = BufferKeys.encodePrefix(topicId, BufferKeys.MERGE_TIME);
+            for (Map.Entry<byte[], byte[]> entry : store.scan(prefix, Scans.getPrefixEnd(prefix), Integer.MAX_VALUE)) {
+                ByteBuffer fields = BufferKeys.wrapFields(entry.getKey());
+                loaded.put(
+                        new Sender(fields.getInt(), fields.getInt()),
+                        BufferKeys.getTime(ByteBuffer.wrap(entry.getValue())));
+            }
+            maxTime = loaded.values().stream().reduce(LogicalTime.MIN, LogicalTime::max);
+            times = loaded;
+        }
+        return times;
+    }
+
+    private byte[] encodeKey(Sender sender) {
+        return BufferKeys.finishKey(BufferKeys.allocateKey(topicId, BufferKeys.MERGE_TIME, 2 * Integer.BYTES)
+                .putInt(sender.task())
+                .putInt(sender.depth()));
+    }
+}

@@ -1,0 +1,246 @@
+package dev.attest.execution;
+
+import dev.attest.api.InputMode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Groups the callers that share a store into operators, and finds the stages that each can write to. */
+final class OperatorGraph {
+    private final List<Operator> operators = new ArrayList<>();
+    private final Callers callers;
+    private final List<StageCaller> stages;
+    private final Set<StageCaller> fedStages = new HashSet<>();
+
+    /** {@code uses} gives the nodes that a caller is known to use. */
+    OperatorGraph(Callers callers, Function<Caller, Set<String>> uses) {
+        this.callers = callers;
+        stages = callers.stages;
+        for (Caller caller : callers.all) {
+            Operator operator = new Operator();
+            operator.callers.add(caller);
+            operator.uses.addAll(uses.apply(caller));
+            operators.add(operator);
+        }
+        for (String store : callers.storeNodes) {
+            List<SourceCaller> tableInputs = callers.tables.get(store);
+            mergeOperators(operator -> tableInputs == null
+                    ? operator.uses.contains(store)
+                    : !Collections.disjoint(operator.callers, tableInputs));
+        }
+        Predicate<Operator> isMerged =
+                operator -> operator.listCallers(StageCaller.class).isEmpty()
+                        && operator.listCallers(SourceCaller.class).stream()
+                                .anyMatch(source ->
+                                        source.getRunner().getMode() == InputMode.MERGED && !callers.isTable(source));
+        mergeOperators(isMerged);
+        operators.stream().filter(isMerged).forEach(this::holdTablesBehind);
+        for (Operator operator : operators) {
+            callers.tables.forEach((store, inputs) -> {
+                if (operator.uses.contains(store) && Collections.disjoint(operator.callers, inputs)) {
+                    operator.tableInputs.addAll(inputs);
+                }
+            });
+            if (operator.listCallers(InputCaller.class).isEmpty()) {
+                operator.possibleSchedulers.addAll(callers.sources);
+                operator.possibleSchedulers.addAll(stages);
+            }
+            stages.stream()
+                    .filter(stage -> operator.uses.contains(stage.getNode()))
+                    .forEach(stage -> operator.outputs.add(new SendWindow(stage)));
+        }
+    }
+
+    private void mergeOperators(Predicate<Operator> filter) {
+        List<Operator> merged = operators.stream().filter(filter).toList();
+        for (int index = 1; index < merged.size(); index++) {
+            merged.get(0).callers.addAll(merged.get(index).callers);
+            merged.get(0).uses.addAll(merged.get(index).uses);
+            operators.remove(merged.get(index));
+        }
+    }
+
+    /**
+     * Ranks the stages so that each follows its writers. Only the declared graph may give the ranks: the tasks learn different
+     * edges, and opposite assumptions in two tasks would stop both watermarks.
+     */
+    Map<StageCaller, Integer> rankStages() {
+        List<Operator> sorted = new ArrayList<>();
+        // A stage without a known writer must have an unknown one, so it comes last.
+        stages.stream()
+                .sorted(Comparator.comparing(stage -> !hasKnownWriter(stage)))
+                .forEach(stage -> sortAfterWriters(getOperator(stage), sorted));
+        return stages.stream().collect(Collectors.toMap(stage -> stage, stage -> sorted.indexOf(getOperator(stage))));
+    }
+
+    private void sortAfterWriters(Operator operator, List<Operator> sorted) {
+        if (sorted.contains(operator)) {
+            return;
+        }
+        for (StageCaller stage : operator.listCallers(StageCaller.class)) {
+            operators.stream()
+                    .filter(writer -> !stage.isFeedback() && writer.writesTo(stage))
+                    .forEach(writer -> sortAfterWriters(writer, sorted));
+        }
+        sorted.add(operator);
+    }
+
+    /** Returns whether each operator writes only to feedback stages, and to those that are ranked after its own. */
+    boolean agreesWithRanks(Map<StageCaller, Integer> ranks) {
+        return operators.stream()
+                .allMatch(operator -> operator.outputs.stream()
+                        .map(SendWindow::getStage)
+                        .allMatch(stage -> stage.isFeedback() || precedesStage(operator, stage, ranks)));
+    }
+
+    private static boolean precedesStage(Operator operator, StageCaller stage, Map<StageCaller, Integer> ranks) {
+        return operator.listCallers(StageCaller.class).stream()
+                .allMatch(own -> ranks.getOrDefault(own, 0) < ranks.getOrDefault(stage, 0));
+    }
+
+    /** An assumed edge only delays its stage, and lets a caller that fails {@code isComplete} look the stage up in any call. */
+    void assumeWriters(Map<StageCaller, Integer> ranks, Predicate<Caller> isComplete) {
+        for (Operator operator : operators) {
+            for (StageCaller stage : stages) {
+                if (precedesStage(operator, stage, ranks)
+                        && !operator.writesTo(stage)
+                        && !operator.callers.stream().allMatch(isComplete)) {
+                    operator.outputs.add(new SendWindow(stage));
+                }
+            }
+        }
+        callers.sources.stream()
+                .map(this::getOperator)
+                .flatMap(operator -> Stream.concat(
+                        Stream.of(operator), findDescendants(operator, /* followsFeedback= */ true).stream()))
+                .forEach(operator -> operator.outputs.forEach(output -> fedStages.add(output.getStage())));
+    }
+
+    private boolean hasKnownWriter(StageCaller stage) {
+        return operators.stream().anyMatch(operator -> operator.uses.contains(stage.getNode()));
+    }
+
+    /** Keeps the tables behind the backlogs of the merged sources, which a version without stages needs. It also saves versions. */
+    private void holdTablesBehind(Operator mergedSources) {
+        callers.tables
+                .values()
+                .forEach(inputs -> getOperator(inputs.get(0)).peers.add(mergedSources));
+    }
+
+    /**
+     * Makes the operators wait for those with which they can turn out to share a store, so that its first use is not too late.
+     *
+     * @param looksUpPerCall tests whether a caller has declared nothing
+     * @param isUnprobed tests whether no call has shown its uses either
+     */
+    void addWaits(Predicate<Caller> looksUpPerCall, Predicate<Caller> isUnprobed) {
+        List<Operator> candidates = operators.stream()
+                .filter(operator -> !callers.isTable(operator.callers.get(0)))
+                .toList();
+        Predicate<Operator> hasOnlySources =
+                operator -> operator.listCallers(StageCaller.class).isEmpty() && operator.possibleSchedulers.isEmpty();
+        for (Operator operator : candidates) {
+            boolean hasStore = callers.storeNodes.stream()
+                    .anyMatch(store -> operator.uses.contains(store) && !callers.tables.containsKey(store));
+            for (Operator other : candidates) {
+                if (other.equals(operator)) {
+                    continue;
+                }
+                if (hasStore
+                        && hasOnlySources.test(operator)
+                        && hasOnlySources.test(other)
+                        && other.callers.stream().anyMatch(looksUpPerCall)) {
+                    operator.peers.add(other);
+                }
+                if (hasStore) {
+                    other.listCallers(StageCaller.class).stream()
+                            .filter(isUnprobed)
+                            .forEach(operator.unprobedCallers::add);
+                }
+                if (!other.possibleSchedulers.isEmpty()) {
+                    operator.unprobedCallers.addAll(other.callers);
+                }
+            }
+        }
+    }
+
+    List<Operator> listOperators() {
+        return operators;
+    }
+
+    Operator getOperator(Caller caller) {
+        return operators.stream()
+                .filter(operator -> operator.callers.contains(caller))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns whether {@code source} is untimed, and no other caller can observe the order of its calls. */
+    boolean isTimedByEmission(SourceCaller source) {
+        Operator operator = getOperator(source);
+        return source.getRunner().getMode() == InputMode.UNTIMED
+                && source.getRunner().getBinding().findMaterializedStore() == null
+                && operator.callers.size() == 1
+                && operator.tableInputs.isEmpty();
+    }
+
+    /** Returns whether a source can cause a record of {@code stage}. */
+    boolean isFedBySource(StageCaller stage) {
+        return fedStages.contains(stage);
+    }
+
+    /** Returns the operators on the cycles through {@code stage}. */
+    List<Operator> findCycle(StageCaller stage, boolean followsFeedback) {
+        Operator receiver = getOperator(stage);
+        List<Operator> cycle = findDescendants(receiver, followsFeedback).stream()
+                .filter(operator -> findDescendants(operator, followsFeedback).contains(receiver))
+                .toList();
+        return cycle.stream().anyMatch(operator -> operator.writesTo(stage)) ? cycle : List.of();
+    }
+
+    /** Describes a cycle without a feedback stage, whose watermark would never advance. Returns null if there is none. */
+    @Nullable
+    String describeForbiddenCycle() {
+        for (StageCaller stage : stages) {
+            List<Operator> cycle = stage.isFeedback() ? List.of() : findCycle(stage, /* followsFeedback= */ false);
+            if (!cycle.isEmpty()) {
+                String members = cycle.stream()
+                        .map(operator -> operator.callers.stream()
+                                .map(Caller::getNode)
+                                .toList()
+                                .toString())
+                        .collect(Collectors.joining(", "));
+                return "stage " + stage.getTopic()
+                        + " is in a cycle. Add one of its stages with addFeedback(), or share no"
+                        + " store between a stage and a caller that writes to it. The cycle's operators are " + members;
+            }
+        }
+        return null;
+    }
+
+    private Set<Operator> findDescendants(Operator origin, boolean followsFeedback) {
+        Set<Operator> descendants = new LinkedHashSet<>();
+        Deque<Operator> pending = new ArrayDeque<>(List.of(origin));
+        while (!pending.isEmpty()) {
+            for (SendWindow output : pending.removeFirst().outputs) {
+                Operator receiver = getOperator(output.getStage());
+                if ((followsFeedback || !output.getStage().isFeedback()) && descendants.add(receiver)) {
+                    pending.add(receiver);
+                }
+            }
+        }
+        return descendants;
+    }
+}

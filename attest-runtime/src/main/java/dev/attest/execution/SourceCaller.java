@@ -1,0 +1,151 @@
+package dev.attest.execution;
+
+import dev.attest.api.InputMode;
+import dev.attest.api.TransientException;
+import dev.attest.program.EventTimeState;
+import dev.attest.program.LogicalTime;
+import dev.attest.program.OrderKey;
+import dev.attest.runtime.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input that is no stage. A record's time is the largest valid timestamp of its partition so far, or the partition's
+ * <em>floor</em> if that is higher. The floor lets time pass a partition without records.
+ */
+final class SourceCaller extends InputCaller {
+    /** {@code floor} was computed before {@code endOffset} was requested, and applies from that offset on. */
+    private record FloorRequest(LogicalTime floor, Request<Long> endOffset) {}
+
+    private final InputQueue queue;
+    private long maxTimestampMs;
+    private long headTimestampMs;
+    private LogicalTime floor;
+    private @Nullable FloorRequest floorRequest;
+    private boolean isTimedByEmission;
+    private boolean isStopping;
+
+    SourceCaller(
+            InputRunner<?, ?> input,
+            int index,
+            List<InputRunner<?, ?>> inputs,
+            NodeClock clock,
+            EventTimeState.@Nullable Source committed) {
+        super(input, index, inputs, clock);
+        queue = input.getQueue();
+        maxTimestampMs = committed == null ? 0 : committed.maxTimestampMs();
+        floor = committed == null ? LogicalTime.MIN : committed.floor();
+    }
+
+    @Override
+    boolean findHead() {
+        boolean hasRecord = queue.fill();
+        if (floorRequest != null
+                && (!hasRecord || isStopping)
+                && floorRequest.endOffset().poll()
+                && queue.hasReached(floorRequest.endOffset().getResult())) {
+            raiseFloor(floorRequest.floor());
+            floorRequest = null;
+        }
+        headTimestampMs = hasRecord && !isTimedByEmission && !isWaiting()
+                ? Math.max(maxTimestampMs, getRunner().getChecks().getUndisputedMergeTimeMs())
+                : maxTimestampMs;
+        setHead(LogicalTime.max(LogicalTime.fromTimestamp(headTimestampMs), floor));
+        return hasRecord;
+    }
+
+    @Override
+    void completeCall() {
+        recordTimestamp(headTimestampMs);
+    }
+
+    @Override
+    boolean isAwaitingHandover() {
+        return isHandoverPending() && queue.isCaughtUp();
+    }
+
+    @Override
+    OrderKey getSharedHead() {
+        return isTimedByEmission && !queue.isEmpty()
+                ? OrderKey.max(
+                        getHead(), new OrderKey(LogicalTime.fromTimestamp(queue.getFirstTimestampMs()), getIndex()))
+                : getHead();
+    }
+
+    @Override
+    boolean hasBacklog() {
+        return !isStopping && !queue.isCaughtUp();
+    }
+
+    /** A timestamp that does not count must not raise the floor of an idle peer, and a table keeps versions for one. */
+    @Override
+    boolean shouldFollow(Caller peer) {
+        boolean awaitsFloor = !isTimedByEmission && getRunner().getBinding().findMaterializedStore() == null;
+        return (awaitsFloor || peer.hasBacklog()) && super.shouldFollow(peer);
+    }
+
+    boolean isHandoverPending() {
+        return !queue.hasReached(0);
+    }
+
+    boolean hasStartedHandover() {
+        return getRunner().getMode() == InputMode.HELD && queue.getPosition().offset() >= 0;
+    }
+
+    /** Returns whether only the timestamps that this source emits to stages count, and not those of its records. */
+    boolean isTimedByEmission() {
+        return isTimedByEmission;
+    }
+
+    void setTimedByEmission(boolean value) {
+        isTimedByEmission = value;
+    }
+
+    /** While the stages drain, a partition with a backlog gets floors too, because its timestamps can stand still. */
+    void setStopping(boolean value) {
+        isStopping = value;
+    }
+
+    long getMaxTimestampMs() {
+        return maxTimestampMs;
+    }
+
+    void recordTimestamp(long timestampMs) {
+        maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
+    }
+
+    boolean isHeadDelayed() {
+        return !isTimedByEmission && isBelowFloor(headTimestampMs);
+    }
+
+    boolean isBelowFloor(long timestampMs) {
+        return timestampMs <= floor.ms()
+                && LogicalTime.fromTimestamp(timestampMs).isBefore(floor);
+    }
+
+    /** Returns the failure of a record that {@link #isBelowFloor} in an application that requires determinism. */
+    TransientException createDelayFailure() {
+        return new TransientException("the record arrived after the time of its idle partition had advanced to "
+                + floor.ms() + " ms, so later than the maxDelay of requireDeterminism(). Skip it, or process it out of"
+                + " order with a version that calls setMaxDelay() instead");
+    }
+
+    /** Returns whether {@link #requestFloor} could advance the head towards {@code time}. */
+    boolean needsFloor(LogicalTime time) {
+        return floorRequest == null
+                && (isStopping || !(isReady() || isWaiting()))
+                && getHead().time().isBefore(time);
+    }
+
+    void requestFloor(LogicalTime time) {
+        floorRequest = new FloorRequest(time, queue.requestEndOffset(null));
+    }
+
+    void raiseFloor(LogicalTime time) {
+        floor = LogicalTime.max(floor, time);
+    }
+
+    EventTimeState.Source getState() {
+        return new EventTimeState.Source(maxTimestampMs, floor);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.attest.execution;
+
+import dev.attest.api.EventTimeSpec;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.LogicalTime;
+import dev.attest.program.OrderKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each record that the current call sends to an ordered stage its time, and accounts for it if the call succeeds. */
+final class StageSender extends RecordTransaction.Participant implements Destination.HeaderSource {
+    private record Emission(SendWindow window, LogicalTime time, long byteCount) {}
+
+    private final RecordTransaction transaction;
+    private final ExecutionContext context;
+    private final TaskProgress progress;
+    private final boolean requiresDeterminism;
+    private final List<Emission> emissions = new ArrayList<>();
+    private Operator operator = new Operator();
+    private OrderKey callKey = OrderKey.MIN;
+
+    /** The caller, if it {@link SourceCaller#isTimedByEmission}. */
+    private @Nullable SourceCaller untimedSource;
+
+    private long maxTimestampMs;
+    private boolean isDelayed;
+
+    /** The highest time of the call's records that no source record has. */
+    private LogicalTime newTime = LogicalTime.MIN;
+
+    StageSender(RecordTransaction transaction, TaskProgress progress, EventTimeSpec spec, ExecutionContext context) {
+        this.transaction = transaction;
+        this.progress = progress;
+        this.context = context;
+        requiresDeterminism = spec.requiresDeterminism();
+    }
+
+    void beginCall(Operator callOperator, OrderKey key, @Nullable SourceCaller source) {
+        operator = callOperator;
+        callKey = key;
+        untimedSource = source;
+    }
+
+    OrderKey getCallKey() {
+        return callKey;
+    }
+
+    @Override
+    public Header createHeader(String topic, long timestampMs, long contentBytes) {
+        SendWindow window = operator.findOutput(topic);
+        if (window == null) {
+            // The use is undeclared, so the call will be discarded.
+            return StageHeader.encodeHeader(callKey.time(), context.partition(), callKey.callerIndex());
+        }
+        LogicalTime callTime = untimedSource == null ? callKey.time() : admitTimestamp(untimedSource, timestampMs);
+        LogicalTime time = window.getStage().addDelay(callTime);
+        if (time.isBefore(window.getStage().getPromise())) {
+            time = window.getStage().getPromise();
+            newTime = LogicalTime.max(newTime, time);
+        }
+        if (emissions.isEmpty()) {
+            transaction.enlist(this);
+        }
+        emissions.add(new Emission(window, time, contentBytes + WaitingRecords.ENTRY_BYTES));
+        return StageHeader.encodeHeader(time, context.partition(), callKey.callerIndex());
+    }
+
+    private LogicalTime admitTimestamp(SourceCaller source, long timestampMs) {
+        long validMs = transaction.callInterruptibly(
+                () -> source.getRunner().getChecks().toUndisputedTimeMs(timestampMs));
+        long timeMs = Math.max(Math.max(source.getMaxTimestampMs(), maxTimestampMs), validMs);
+        LogicalTime time = LogicalTime.max(callKey.time(), LogicalTime.fromTimestamp(timeMs));
+        if (!time.isBefore(progress.getStopTime())) {
+            source.raiseFloor(progress.getStopTime());
+            throw transaction.interruptCall(PendingAnswerException.REPETITION);
+        }
+        if (source.isBelowFloor(timeMs)) {
+            if (requiresDeterminism) {
+                throw transaction.interruptCall(source.createDelayFailure());
+            }
+            isDelayed = true;
+        }
+        maxTimestampMs = timeMs;
+        newTime = LogicalTime.max(newTime, time);
+        return time;
+    }
+
+    @Override
+    void applyWrites() {
+        long budgetBytes = progress.getBufferBytes() / 2;
+        for (int index = 0; index < emissions.size(); index++) {
+            Emission emission = emissions.get(index);
+            emission.window().addRecord(emission.time(), emission.byteCount(), budgetBytes);
+        }
+        if (untimedSource != null) {
+            untimedSource.recordTimestamp(maxTimestampMs);
+        }
+        if (isDelayed) {
+            progress.countDelayedRecord();
+        }
+        progress.raiseHighestTime(newTime);
+        progress.recordCall(newTime);
+        discardWrites();
+    }
+
+    @Override
+    void discardWrites() {
+        emissions.clear();
+        maxTimestampMs = 0;
+        isDelayed = false;
+        newTime = LogicalTime.MIN;
+    }
+}

@@ -1,0 +1,169 @@
+package dev.attest.execution;
+
+import dev.attest.program.EventTimeState;
+import dev.attest.program.LogQueries;
+import dev.attest.program.LogicalTime;
+import dev.attest.program.OrderKey;
+import dev.attest.program.RecordCounts;
+import dev.attest.program.TimeReport;
+import dev.attest.program.Watermarks;
+import dev.attest.store.InputProgress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Computes one task's {@link TimeReport} from the heads of its callers, and holds the limits of the current slice. */
+final class TaskProgress {
+    /** The operators of the cycles through one feedback stage, and the stages that they read. */
+    private record Cycle(List<Operator> operators, List<StageCaller> stages) {}
+
+    private final Callers callers;
+
+    /** The graph of an application with a feedback stage never changes. */
+    private final Map<String, Cycle> cycles = new HashMap<>();
+
+    private LogicalTime highestTime;
+    private LogicalTime lastCallTime;
+    private LogicalTime stopTime = LogicalTime.MAX;
+    private long bufferBytes;
+    private long delayedCount;
+
+    TaskProgress(Callers callers, EventTimeState committed, InputProgress progress) {
+        this.callers = callers;
+        highestTime = committed.highestTime();
+        lastCallTime =
+                committed.lastKeys().values().stream().map(OrderKey::time).reduce(LogicalTime.MIN, LogicalTime::max);
+        delayedCount = RecordCounts.fromProgress(progress).delayedCount();
+    }
+
+    void beginSlice(LogQueries queries) {
+        stopTime = queries.getWatermarks().getStopTime();
+        bufferBytes = queries.getStageBufferBytes();
+        callers.sources.forEach(source -> source.setStopping(stopTime.isBefore(LogicalTime.MAX)));
+    }
+
+    /** See {@link Watermarks#getStopTime}. */
+    LogicalTime getStopTime() {
+        return stopTime;
+    }
+
+    /** See {@link LogQueries#getStageBufferBytes}. */
+    long getBufferBytes() {
+        return bufferBytes;
+    }
+
+    LogicalTime getHighestTime() {
+        return highestTime;
+    }
+
+    void raiseHighestTime(LogicalTime time) {
+        highestTime = LogicalTime.max(highestTime, time);
+    }
+
+    void recordCall(LogicalTime time) {
+        lastCallTime = LogicalTime.max(lastCallTime, time);
+    }
+
+    void countDelayedRecord() {
+        delayedCount++;
+    }
+
+    long getDelayedCount() {
+        return delayedCount;
+    }
+
+    TimeReport createReport(OperatorGraph graph, Watermarks watermarks) {
+        List<String> startedHandovers = new ArrayList<>();
+        for (SourceCaller source : callers.sources) {
+            if (source.isReady() && !source.isTimedByEmission()) {
+                raiseHighestTime(source.getHead().time());
+            }
+            if (source.hasStartedHandover()) {
+                startedHandovers.add(source.getTopic());
+            }
+        }
+        SortedMap<String, LogicalTime> promises = new TreeMap<>();
+        SortedMap<String, TimeReport.Cycle> cycleReports = new TreeMap<>();
+        for (StageCaller stage : callers.stages) {
+            raiseHighestTime(stage.getInput().getMergeTimes().getMaxTime());
+            promises.put(
+                    stage.getTopic(),
+                    LogicalTime.max(stage.getPromise(), stage.addDelay(computeWriterBound(stage, graph, watermarks))));
+            Cycle cycle = stage.isFeedback()
+                    ? cycles.computeIfAbsent(stage.getTopic(), absent -> findCycle(stage, graph))
+                    : null;
+            if (cycle != null && !cycle.operators().isEmpty()) {
+                cycleReports.put(stage.getTopic(), reportCycle(stage, cycle, graph, watermarks));
+            }
+        }
+        boolean hasStopped =
+                callers.all.stream().noneMatch(caller -> caller.getHead().time().isBefore(stopTime));
+        return new TimeReport(
+                Collections.unmodifiableSortedMap(promises),
+                highestTime,
+                Collections.unmodifiableSortedMap(cycleReports),
+                hasStopped ? stopTime : LogicalTime.MAX,
+                lastCallTime,
+                List.copyOf(startedHandovers));
+    }
+
+    private LogicalTime computeWriterBound(StageCaller stage, OperatorGraph graph, Watermarks watermarks) {
+        LogicalTime bound = LogicalTime.MAX;
+        for (Operator operator : graph.listOperators()) {
+            if (operator.writesTo(stage)) {
+                bound = LogicalTime.min(bound, operator.computeLowerBound().time());
+            }
+        }
+        return graph.isFedBySource(stage) ? bound : LogicalTime.min(bound, computeUnusedBound(graph, watermarks));
+    }
+
+    /** A stage that no source feeds follows the sources that a later version could connect to it. */
+    private LogicalTime computeUnusedBound(OperatorGraph graph, Watermarks watermarks) {
+        LogicalTime bound = LogicalTime.MAX;
+        for (SourceCaller source : callers.sources) {
+            if (graph.getOperator(source).listCallers(StageCaller.class).isEmpty()) {
+                bound = LogicalTime.min(bound, source.getHead().time());
+            }
+        }
+        return bound.isBefore(LogicalTime.MAX)
+                ? bound
+                : watermarks.getHighestTime().toNextRound();
+    }
+
+    private static Cycle findCycle(StageCaller feedback, OperatorGraph graph) {
+        List<Operator> operators = graph.findCycle(feedback, /* followsFeedback= */ true);
+        return new Cycle(
+                operators,
+                operators.stream()
+                        .flatMap(operator -> operator.listCallers(StageCaller.class).stream())
+                        .toList());
+    }
+
+    private TimeReport.Cycle reportCycle(
+            StageCaller feedback, Cycle cycle, OperatorGraph graph, Watermarks watermarks) {
+        LogicalTime pendingTime =
+                graph.isFedBySource(feedback) ? LogicalTime.MAX : computeUnusedBound(graph, watermarks);
+        long sentCount = 0;
+        for (StageCaller stage : cycle.stages()) {
+            pendingTime = LogicalTime.min(pendingTime, stage.getInput().getFirstTime());
+            for (Operator writer : graph.listOperators()) {
+                SendWindow window = writer.findOutput(stage.getTopic());
+                if (window == null) {
+                    continue;
+                }
+                sentCount += cycle.operators().contains(writer) ? window.getSentCount() : 0;
+                for (Caller caller : writer.callers) {
+                    if (!cycle.stages().contains(caller)) {
+                        pendingTime =
+                                LogicalTime.min(pendingTime, caller.getCallKey().time());
+                    }
+                }
+            }
+        }
+        return new TimeReport.Cycle(feedback.addDelay(pendingTime), sentCount);
+    }
+}
