@@ -3,9 +3,12 @@ package dev.attest;
 import dev.attest.api.Application;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.FirstStartOptions;
+import dev.attest.control.ResultFormat;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.LogException;
 import dev.attest.task.WorkerListener;
+import org.jspecify.annotations.Nullable;
 
 /** Starts workers. Run any number of them with the same {@code application.id}; they share its tasks. */
 public final class Attest {
@@ -24,7 +27,20 @@ public final class Attest {
 
     /** Starts a worker that reports its events to {@code listener}. */
     public static RunningWorker start(Application application, AttestConfig config, WorkerListener listener) {
-        return new RunningWorker(new ApplicationProgram(application, config.getApplicationId()), config, listener);
+        return start(application, config, listener, null);
+    }
+
+    /** Starts a worker that refuses the application's first start if its output has results of its input in {@code resultFormat}. */
+    public static RunningWorker start(
+            Application application,
+            AttestConfig config,
+            WorkerListener listener,
+            @Nullable ResultFormat resultFormat) {
+        return new RunningWorker(
+                new ApplicationProgram(application, config.getApplicationId()),
+                config,
+                listener,
+                new FirstStartOptions(config.getSharingApplicationIds(), resultFormat));
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.attest.api.QueryException;
 import dev.attest.api.QueryResult;
 import dev.attest.api.QuerySpec;
 import dev.attest.config.AttestConfig;
+import dev.attest.control.FirstStartOptions;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.task.WorkerListener;
 import dev.attest.worker.Worker;
@@ -24,12 +25,15 @@ public final class RunningWorker implements AutoCloseable {
     private final ApplicationProgram program;
     private final AttestConfig config;
     private final WorkerListener listener;
+    private final FirstStartOptions firstStart;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private volatile Worker worker;
     private volatile boolean isClosed;
     private CompletableFuture<Void> workerEnd = CompletableFuture.completedFuture(null);
 
-    RunningWorker(ApplicationProgram program, AttestConfig config, WorkerListener listener) {
+    RunningWorker(
+            ApplicationProgram program, AttestConfig config, WorkerListener listener, FirstStartOptions firstStart) {
+        this.firstStart = firstStart;
         this.program = program;
         this.config = config;
         this.listener = listener;
@@ -41,7 +45,8 @@ public final class RunningWorker implements AutoCloseable {
     private Worker startWorker() {
         WorkerResources resources = WorkerResources.open(config, program.getTopics());
         try {
-            Worker started = new Worker(config.getWorkerSettings(), program, resources.createEnvironment(listener));
+            Worker started =
+                    new Worker(config.getWorkerSettings(), program, resources.createEnvironment(listener, firstStart));
             var unusedStop = started.getRestartRequest().thenRun(() -> {
                 Thread thread = new Thread(this::restartWorker, "attest-restart");
                 thread.setDaemon(false);

@@ -2,6 +2,7 @@ package dev.attest;
 
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.FirstStartOptions;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
@@ -78,8 +79,9 @@ record WorkerResources(
         }
     }
 
-    WorkerEnvironment createEnvironment(WorkerListener listener) {
-        return new WorkerEnvironment(log, directory, Clock.SYSTEM, random, listener, peers, transferSettings);
+    WorkerEnvironment createEnvironment(WorkerListener listener, FirstStartOptions firstStart) {
+        return new WorkerEnvironment(
+                log, directory, Clock.SYSTEM, random, listener, peers, transferSettings, firstStart);
     }
 
     @Override

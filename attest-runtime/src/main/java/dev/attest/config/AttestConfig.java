@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -42,6 +43,7 @@ public final class AttestConfig implements KafkaConfig {
     public static final String PROCESSING_GUARANTEE = "processing.guarantee";
     public static final String WORKER_NAME = "worker.name";
     public static final String WORKER_ZONE = "worker.zone";
+    public static final String TOPICS_SHARED_WITH = "topics.shared.with";
     public static final String MEMORY_BUDGET_BYTES = "memory.budget.bytes";
     public static final String WRITE_BUFFER_BYTES = "write.buffer.bytes";
     public static final String HEARTBEAT_INTERVAL_MS = "heartbeat.interval.ms";
@@ -161,6 +163,12 @@ public final class AttestConfig implements KafkaConfig {
                     atLeast(1),
                     LOW,
                     "The time between checks of topic identities and Kafka settings.")
+            .define(
+                    TOPICS_SHARED_WITH,
+                    LIST,
+                    "",
+                    LOW,
+                    "The IDs of other applications that may have the same input and output at this one's first start, or * for any.")
             .define(
                     MAX_FEATURE_LEVEL,
                     INT,
@@ -327,6 +335,10 @@ public final class AttestConfig implements KafkaConfig {
                 values.getLong(TRUNCATION_DELAY_MS),
                 values.getLong(LOG_CHECK_INTERVAL_MS),
                 FeatureLevel.fromNumber(values.getInt(MAX_FEATURE_LEVEL)));
+    }
+
+    public Set<String> getSharingApplicationIds() {
+        return Set.copyOf(values.getList(TOPICS_SHARED_WITH));
     }
 
     public PeerSettings getPeerSettings() {

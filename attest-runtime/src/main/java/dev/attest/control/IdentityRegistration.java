@@ -6,6 +6,7 @@ import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.program.Program;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
@@ -20,13 +21,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Admits a starting worker, or refuses it before it has written anything. A worker pins its topics only once its
+ * Admits a starting worker, or refuses it and leaves no record. A worker pins its topics only once its
  * definition is the agreed one, so one that differs cannot affect the others.
  */
 final class IdentityRegistration implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(IdentityRegistration.class);
 
     private final Log log;
+    private final Program program;
     private final Topics topics;
     private final Member member;
     private final Definition own;
@@ -37,6 +39,7 @@ final class IdentityRegistration implements AutoCloseable {
     private final MemberRegistration membership;
     private final OlderSessionFence olderSessions;
     private @Nullable FirstStartCheck firstStartCheck;
+    private @Nullable FirstStartAdmission admission;
     private @Nullable DefinitionMigration migration;
     private @Nullable Definition migratedDefinition;
     private @Nullable Identity registered;
@@ -49,9 +52,10 @@ final class IdentityRegistration implements AutoCloseable {
     private boolean isAdmitted;
 
     IdentityRegistration(
-            Log log, Topics topics, ControlReader control, Scheduling scheduling, RegistrationContext context) {
+            Log log, Program program, ControlReader control, Scheduling scheduling, RegistrationContext context) {
         this.log = log;
-        this.topics = topics;
+        this.program = program;
+        topics = program.getTopics();
         member = context.member();
         this.control = control;
         this.scheduling = scheduling;
@@ -149,7 +153,26 @@ final class IdentityRegistration implements AutoCloseable {
                     + topics.getControl().topic()
                     + " has no identity record: the control topic was recreated or emptied. Run 'attest recover' for the options";
         }
-        return result == FirstStartCheck.Result.FIRST_START;
+        return result == FirstStartCheck.Result.FIRST_START
+                && (firstStartCheck.hasFoundEarlierCommits() || pollAdmission(actual));
+    }
+
+    /** Returns true once the new application is known to repeat no results. */
+    private boolean pollAdmission(Identity actual) {
+        if (admission == null) {
+            admission = new FirstStartAdmission(
+                    log, program.retainDeadLetterTopic(Set.of()).getTopics(), actual, context.firstStart(), scheduling);
+        }
+        if (admission.getRefusal() == null && !(membership.poll() && admission.poll())) {
+            return false;
+        }
+        String refusal = admission.getRefusal();
+        // Results of another worker of this application follow its identity record, which the withdrawal's read-back
+        // finds.
+        if (refusal != null && membership.pollWithdrawal()) {
+            throw new ConfigurationException("Cannot start application '" + topics.applicationId() + "': " + refusal);
+        }
+        return refusal == null;
     }
 
     /**

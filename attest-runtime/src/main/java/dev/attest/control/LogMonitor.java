@@ -66,7 +66,7 @@ public final class LogMonitor implements AutoCloseable {
         this.scheduling = scheduling;
         this.intervalMs = intervalMs;
         minLevel = context.minLevel();
-        registration = new IdentityRegistration(log, program.getTopics(), control, scheduling, context);
+        registration = new IdentityRegistration(log, program, control, scheduling, context);
         stateFlagWriter = new StateFlagWriter(log, scheduling);
         lastCheckMs = scheduling.getNowMs();
     }

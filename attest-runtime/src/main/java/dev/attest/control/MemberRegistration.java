@@ -35,4 +35,13 @@ final class MemberRegistration {
         }
         return isRegistered;
     }
+
+    /** Removes this worker's record, and returns whether the view lacks it. */
+    boolean pollWithdrawal() {
+        boolean isRegistered = control.getRoster().isRegistered(member.worker());
+        if (isRegistered && reconciler.pollReady()) {
+            reconciler.appendTombstone(member);
+        }
+        return !isRegistered;
+    }
 }

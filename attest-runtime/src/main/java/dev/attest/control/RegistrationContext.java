@@ -24,4 +24,16 @@ public record RegistrationContext(
         IntFunction<InputSearch> inputSearches,
         Supplier<List<Integer>> localPartitions,
         FeatureLevel minLevel,
-        BooleanSupplier olderWorkerCheck) {}
+        BooleanSupplier olderWorkerCheck,
+        FirstStartOptions firstStart) {
+    /** Uses {@link FirstStartOptions#DEFAULT}. */
+    public RegistrationContext(
+            ControlRecord.Member member,
+            Supplier<UUID> nonces,
+            IntFunction<InputSearch> inputSearches,
+            Supplier<List<Integer>> localPartitions,
+            FeatureLevel minLevel,
+            BooleanSupplier olderWorkerCheck) {
+        this(member, nonces, inputSearches, localPartitions, minLevel, olderWorkerCheck, FirstStartOptions.DEFAULT);
+    }
+}

@@ -118,7 +118,8 @@ final class ControlLoop extends Loop {
                                 log, program.getTopics().getChangelog(), taskCount, this),
                         environment.directory()::listPartitions,
                         minLevel,
-                        olderWorkers::poll));
+                        olderWorkers::poll,
+                        environment.firstStart()));
         stageRemoval = new StageRemovalCheck(
                 control,
                 () -> monitor.getChangelog().getPartitionCount(),

@@ -1,5 +1,6 @@
 package dev.attest.worker;
 
+import dev.attest.control.FirstStartOptions;
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.runtime.Clock;
@@ -16,7 +17,19 @@ public record WorkerEnvironment(
         RandomGenerator.SplittableGenerator random,
         WorkerListener listener,
         PeerNetwork peers,
-        TransferSettings transferSettings) {
+        TransferSettings transferSettings,
+        FirstStartOptions firstStart) {
+    public WorkerEnvironment(
+            Log log,
+            StateDirectory directory,
+            Clock clock,
+            RandomGenerator.SplittableGenerator random,
+            WorkerListener listener,
+            PeerNetwork peers,
+            TransferSettings transferSettings) {
+        this(log, directory, clock, random, listener, peers, transferSettings, FirstStartOptions.DEFAULT);
+    }
+
     /** Describes a worker without a peer network. */
     public WorkerEnvironment(
             Log log,

@@ -6,6 +6,7 @@ import dev.attest.api.Application;
 import dev.attest.cli.HttpEndpoints;
 import dev.attest.cli.HttpEndpoints.Response;
 import dev.attest.config.AttestConfig;
+import dev.attest.control.ResultFormat;
 import dev.attest.metrics.WorkerHealth;
 import dev.attest.metrics.WorkerMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -16,12 +17,17 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a worker with metrics and health endpoints. A worker without a port never loads these classes. */
 final class MonitoredWorker {
     private MonitoredWorker() {}
 
-    static RunningWorker startWorker(Application application, AttestConfig config, HttpEndpoints endpoints) {
+    static RunningWorker startWorker(
+            Application application,
+            AttestConfig config,
+            HttpEndpoints endpoints,
+            @Nullable ResultFormat resultFormat) {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         WorkerMetrics metrics = new WorkerMetrics(registry);
         AtomicReference<RunningWorker> started = new AtomicReference<>();
@@ -40,7 +46,7 @@ final class MonitoredWorker {
                                 .map(RunningWorker::getStatus)
                                 .map(health::findReadinessProblem)
                                 .orElse(Optional.of("the worker connects to Kafka")))));
-        RunningWorker worker = Attest.start(application, config, metrics);
+        RunningWorker worker = Attest.start(application, config, metrics, resultFormat);
         metrics.bindStatus(worker::getStatus);
         started.set(worker);
         return worker;

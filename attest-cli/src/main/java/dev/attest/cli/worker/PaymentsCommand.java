@@ -10,6 +10,9 @@ import dev.attest.cli.Main;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.LocalPaths;
+import dev.attest.control.FirstStartOptions;
+import dev.attest.control.ResultFormat;
+import dev.attest.task.WorkerListener;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -154,12 +157,14 @@ public final class PaymentsCommand implements Callable<Integer> {
         AttestConfig config = createConfig();
         HttpEndpoints endpoints = http.bindEndpoints();
         HttpEndpoints queries = queryPort == null ? null : new HttpEndpoints(queryHost, queryPort);
+        // The output of a takeover has the results of the old system.
+        ResultFormat resultFormat = handover.groupId == null ? new PaymentResultFormat() : null;
         RunningWorker worker = handover.startWorker(
                 connection,
                 job,
                 application -> endpoints == null
-                        ? Attest.start(application, config)
-                        : MonitoredWorker.startWorker(application, config, endpoints));
+                        ? Attest.start(application, config, new WorkerListener() {}, resultFormat)
+                        : MonitoredWorker.startWorker(application, config, endpoints, resultFormat));
         if (queries != null) {
             queries.serveHandlers(Map.of("/totals", new TotalsEndpoint(worker)::handleRequest));
         }
@@ -195,6 +200,10 @@ public final class PaymentsCommand implements Callable<Integer> {
         ConnectionOptions.overrideSetting(settings, AttestConfig.WORKER_NAME, workerName);
         ConnectionOptions.overrideSetting(settings, AttestConfig.WORKER_ZONE, zone);
         ConnectionOptions.overrideSetting(settings, AttestConfig.PEER_PORT, peerPort);
+        if (handover.awaitsCutover) {
+            // 'attest cutover' halts and fences the applications with the same input and output.
+            settings.put(AttestConfig.TOPICS_SHARED_WITH, FirstStartOptions.ANY_APPLICATION);
+        }
         if (!settings.containsKey(AttestConfig.STATE_DIR)) {
             throw new ConfigurationException("--state-directory is required");
         }

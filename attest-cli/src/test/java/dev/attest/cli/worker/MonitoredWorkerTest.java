@@ -36,7 +36,7 @@ class MonitoredWorkerTest {
                 "admin.request.timeout.ms",
                 500));
         try (HttpEndpoints endpoints = new HttpEndpoints("127.0.0.1", 0)) {
-            assertThatThrownBy(() -> MonitoredWorker.startWorker(application, config, endpoints))
+            assertThatThrownBy(() -> MonitoredWorker.startWorker(application, config, endpoints, null))
                     .isInstanceOf(LogException.class);
             assertThat(fetchStatusCode(endpoints, "/live")).isEqualTo(200);
             assertThat(fetchStatusCode(endpoints, "/ready")).isEqualTo(503);

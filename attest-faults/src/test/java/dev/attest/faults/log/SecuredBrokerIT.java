@@ -82,6 +82,11 @@ class SecuredBrokerIT {
                 new PaymentsJob(cluster, directory, "secured", 4, Duration.ofDays(7), Workload.DEFAULT)) {
             createAcls(readDocumentedAcls("secured", job.getInputTopic(), job.getOutputTopic()));
             checkPartitionCountWithoutAlterAcl(job);
+            // The first start sees another application whose control topic it may not read.
+            Topics.createInternal("visible").listAll().forEach(topic -> cluster.createTopic(topic, 1));
+            createAcls(List.of(new AclBinding(
+                    new ResourcePattern(ResourceType.TOPIC, "visible-", PatternType.PREFIXED),
+                    new AccessControlEntry("User:worker", "*", AclOperation.DESCRIBE, AclPermissionType.ALLOW))));
             ChildProcess worker = cluster.startProcess("worker", createCommand(job, clientSettings), Map.of());
             job.sendEvents(2_000);
             job.checkResults();
@@ -99,7 +104,9 @@ class SecuredBrokerIT {
                                     .mapToLong(entry -> entry.getValue().offset())
                                     .sum())
                             .isEqualTo(4_000));
-            assertThat(worker.readLog()).doesNotContain(PASSWORD, "Authorization");
+            assertThat(worker.readLog())
+                    .contains("'visible' is not compared")
+                    .doesNotContain(PASSWORD, "Authorization");
 
             Map<String, Object> wrongPassword = new HashMap<>(clientSettings);
             wrongPassword.put("sasl.jaas.config", createLogin("wrong-" + PASSWORD));

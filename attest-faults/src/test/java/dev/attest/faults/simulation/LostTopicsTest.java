@@ -87,7 +87,7 @@ class LostTopicsTest extends LoadedFleetTestBase {
         assertThat(countResults()).isEqualTo(2 * resultCount);
     }
 
-    /** Kafka holds the same data after {@code attest reset}, which asks for the repetition. */
+    /** These workers have no {@link dev.attest.control.ResultFormat}, unlike those of {@code attest payments}. */
     @Test
     @KnownBug("results after the expiration of the state flag")
     void workerWithAnEmptyDiskRepeatsNoResultAfterTheStateFlagHasExpired() {

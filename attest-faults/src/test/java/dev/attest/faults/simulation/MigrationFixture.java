@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.FirstStartOptions;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.execution.InputPhase;
 import dev.attest.log.Topics;
@@ -19,8 +20,10 @@ import dev.attest.migration.OldSystem;
 import dev.attest.migration.TopicView;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
+import dev.attest.peer.PeerNetwork;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.Loop;
+import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StateDirectories;
@@ -48,6 +51,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -333,7 +337,11 @@ final class MigrationFixture {
                                     scheduler.getRandom()),
                             scheduler,
                             scheduler.getRandom().split(),
-                            new WorkerListener() {}));
+                            new WorkerListener() {},
+                            PeerNetwork.DISABLED,
+                            TransferSettings.DEFAULT,
+                            // As with --await-cutover.
+                            new FirstStartOptions(Set.of(FirstStartOptions.ANY_APPLICATION), null)));
             for (Loop loop : worker.getActors()) {
                 SimulatedThread thread = new SimulatedThread(
                         scheduler, 2, () -> fileSystem.isKilled() ? SimulatedThread.IDLE : loop.step());

@@ -1,0 +1,174 @@
+package dev.attest.control;
+
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
+import dev.attest.log.Log;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.Scheduling;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for a committed result of a record that an input still has, unless the application was reset. It samples each
+ * output partition at exponentially growing distances from its end, so its cost is logarithmic in the partition's size.
+ */
+final class ExistingResultSearch {
+    private static final int MAX_CONCURRENT_PARTITION_COUNT = 16;
+    private static final int DISTANCE_FACTOR = 32;
+    private static final int SAMPLES_PER_PAGE = 4;
+    private static final int MAX_PAGE_BYTES = 64 << 10;
+    private static final CompletableFuture<Optional<String>> NOT_FOUND =
+            CompletableFuture.completedFuture(Optional.empty());
+
+    private final Log log;
+    private final List<String> inputs;
+    private final Identity actual;
+    private final ResultFormat format;
+    private final Scheduling scheduling;
+    private final Request<Boolean> wasReset;
+    private final Iterator<TopicPartition> partitions;
+    private final List<Request<Optional<String>>> searches = new ArrayList<>();
+    private @Nullable String finding;
+
+    ExistingResultSearch(
+            Log log,
+            List<String> inputs,
+            List<String> outputs,
+            Identity actual,
+            ResultFormat format,
+            Scheduling scheduling) {
+        this.log = log;
+        this.inputs = inputs;
+        this.actual = actual;
+        this.format = format;
+        this.scheduling = scheduling;
+        wasReset = new Request<>("read the state flag", scheduling, log::isStateFlagCleared);
+        partitions = outputs.stream()
+                .flatMap(topic -> IntStream.range(0, getPartitionCount(topic))
+                        .mapToObj(index -> new TopicPartition(topic, index)))
+                .iterator();
+    }
+
+    /** Returns whether the search has ended. */
+    boolean poll() {
+        if (!wasReset.poll()) {
+            return false;
+        }
+        for (var search : List.copyOf(searches)) {
+            if (search.poll()) {
+                searches.remove(search);
+                finding = search.getResult().orElse(finding);
+            }
+        }
+        if (finding != null || wasReset.getResult()) {
+            return true;
+        }
+        while (searches.size() < MAX_CONCURRENT_PARTITION_COUNT && partitions.hasNext()) {
+            TopicPartition output = partitions.next();
+            searches.add(new Request<>(
+                    "search " + output + " for existing results",
+                    scheduling,
+                    () -> log.getOffsets(output)
+                            .thenCompose(range -> range.start() == range.end()
+                                    ? NOT_FOUND
+                                    : searchRange(output, range.start(), range.end(), DISTANCE_FACTOR))));
+        }
+        return searches.isEmpty();
+    }
+
+    /** Describes a result that was found, or returns null. */
+    @Nullable
+    String getFinding() {
+        return finding;
+    }
+
+    private CompletableFuture<Optional<String>> searchRange(
+            TopicPartition output, long start, long end, long distance) {
+        long offset = Math.max(start, end - distance);
+        return continueUnlessFound(
+                readCommittedResults(output, offset, end, new HashMap<>()).thenCompose(this::compareSamples),
+                () -> offset == start ? NOT_FOUND : searchRange(output, start, end, distance * DISTANCE_FACTOR));
+    }
+
+    /** Reads from {@code offset} until a page has decided results. {@code undecided} has one batch for each producer ID. */
+    private CompletableFuture<List<ConsumerRecord<byte[], byte[]>>> readCommittedResults(
+            TopicPartition output, long offset, long end, Map<Long, List<ConsumerRecord<byte[], byte[]>>> undecided) {
+        return readPage(output, offset).thenCompose(page -> {
+            List<ConsumerRecord<byte[], byte[]>> results = new ArrayList<>();
+            for (BatchHeader batch : page.batches()) {
+                if (batch.kind() == BatchHeader.Kind.PLAIN) {
+                    results.addAll(page.decodeRecords(batch));
+                } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL) {
+                    undecided.computeIfAbsent(batch.producerId(), producerId -> page.decodeRecords(batch));
+                } else {
+                    var decided = undecided.remove(batch.producerId());
+                    if (decided != null && batch.kind() == BatchHeader.Kind.COMMIT) {
+                        results.addAll(decided);
+                    }
+                }
+            }
+            return results.isEmpty() && page.nextOffset() < Math.min(end, page.highWatermark())
+                    ? readCommittedResults(output, page.nextOffset(), end, undecided)
+                    : CompletableFuture.completedFuture(results);
+        });
+    }
+
+    private CompletableFuture<Optional<String>> compareSamples(List<ConsumerRecord<byte[], byte[]>> records) {
+        var results = records.stream()
+                .filter(record -> format.findOrigin(record) != null)
+                .toList();
+        CompletableFuture<Optional<String>> search = NOT_FOUND;
+        for (int index = results.size() - 1; index >= 0; index -= 1 + results.size() / SAMPLES_PER_PAGE) {
+            ConsumerRecord<byte[], byte[]> result = results.get(index);
+            for (String input : inputs) {
+                search = continueUnlessFound(search, () -> compareWithInput(result, input));
+            }
+        }
+        return search;
+    }
+
+    private CompletableFuture<Optional<String>> compareWithInput(ConsumerRecord<byte[], byte[]> result, String topic) {
+        ResultFormat.Origin origin = format.findOrigin(result);
+        if (origin == null || origin.partition() >= getPartitionCount(topic)) {
+            return NOT_FOUND;
+        }
+        TopicPartition input = new TopicPartition(topic, origin.partition());
+        return readPage(input, origin.offset())
+                .thenApply(page -> page.batches().stream()
+                        .filter(batch -> !batch.isMarker() && batch.baseOffset() <= origin.offset())
+                        .flatMap(batch -> page.decodeRecords(batch).stream())
+                        .filter(record -> record.offset() == origin.offset() && format.isResultOf(result, record))
+                        .findFirst()
+                        .map(record -> "offset " + result.offset() + " of " + result.topic() + "-" + result.partition()
+                                + " is already the result of offset " + record.offset() + " of " + input));
+    }
+
+    /** Other partitions can fill a response, so an empty page below the high watermark is read again. */
+    private CompletableFuture<BatchPage> readPage(TopicPartition partition, long offset) {
+        return log.readBatches(partition, offset, MAX_PAGE_BYTES)
+                .thenCompose(page -> page.nextOffset() <= offset && offset < page.highWatermark()
+                        ? readPage(partition, offset)
+                        : CompletableFuture.completedFuture(page));
+    }
+
+    private static CompletableFuture<Optional<String>> continueUnlessFound(
+            CompletableFuture<Optional<String>> search, Supplier<CompletableFuture<Optional<String>>> next) {
+        return search.thenCompose(found -> found.isPresent() ? search : next.get());
+    }
+
+    private int getPartitionCount(String topic) {
+        return Objects.requireNonNull(actual.topics().get(topic)).partitionCount();
+    }
+}

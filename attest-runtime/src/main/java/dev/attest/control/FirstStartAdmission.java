@@ -1,0 +1,133 @@
+package dev.attest.control;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.runtime.Request;
+import dev.attest.runtime.Scheduling;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a new application would repeat results: those of another application with the same input and output, or
+ * those that its output already has ({@code journal/second-application.md}).
+ */
+final class FirstStartAdmission {
+    private static final String CONTROL_SUFFIX =
+            Topics.createInternal("").getControl().topic();
+
+    private final Log log;
+    private final String applicationId;
+    private final List<String> inputs;
+    private final List<String> outputs;
+    private final Identity actual;
+    private final FirstStartOptions options;
+    private final Scheduling scheduling;
+    private @Nullable Request<Iterator<String>> otherIds;
+    private @Nullable OtherApplication other;
+    private @Nullable ExistingResultSearch results;
+    private @Nullable String refusal;
+
+    /** {@code topics} excludes the dead-letter topic, which applications may share. */
+    FirstStartAdmission(Log log, Topics topics, Identity actual, FirstStartOptions options, Scheduling scheduling) {
+        this.log = log;
+        this.actual = actual;
+        this.options = options;
+        this.scheduling = scheduling;
+        applicationId = topics.applicationId();
+        inputs = topics.inputs().stream()
+                .filter(topic -> !topics.isTable(topic) && !topics.managed().contains(topic))
+                .toList();
+        outputs = topics.outputs().stream()
+                .filter(topic -> !topics.managed().contains(topic))
+                .toList();
+    }
+
+    /**
+     * Returns whether the decision is made. Requires that this worker's member record is on the control topic, so that of two
+     * concurrent first starts at least one finds the other.
+     */
+    boolean poll() {
+        return refusal != null
+                || options.sharingApplicationIds().contains(FirstStartOptions.ANY_APPLICATION)
+                || (pollOtherApplications() && (refusal != null || pollExistingResults()));
+    }
+
+    /** Returns why the application must not start, or null. */
+    @Nullable
+    String getRefusal() {
+        return refusal;
+    }
+
+    private boolean pollOtherApplications() {
+        if (otherIds == null) {
+            otherIds = new Request<>(
+                    "list the topics", scheduling, () -> log.listTopics().thenApply(this::selectOtherIds));
+        }
+        if (!otherIds.poll()) {
+            return false;
+        }
+        while (refusal == null && (other != null || otherIds.getResult().hasNext())) {
+            if (other == null) {
+                other = new OtherApplication(log, otherIds.getResult().next(), scheduling);
+            }
+            if (!other.pollControlTopic()) {
+                return false;
+            }
+            refusal = findConflict(other);
+            other = null;
+        }
+        return true;
+    }
+
+    private Iterator<String> selectOtherIds(Set<String> topicNames) {
+        return topicNames.stream()
+                .filter(name -> name.endsWith(CONTROL_SUFFIX))
+                .map(name -> name.substring(0, name.length() - CONTROL_SUFFIX.length()))
+                .filter(id -> !id.equals(applicationId)
+                        && !options.sharingApplicationIds().contains(id))
+                .filter(id -> topicNames.contains(Topics.createInternal(id).getChangelog()))
+                .sorted()
+                .iterator();
+    }
+
+    private @Nullable String findConflict(OtherApplication application) {
+        List<String> sharedInputs = inputs.stream()
+                .filter(topic -> application.readsTopic(topic, actual))
+                .toList();
+        List<String> sharedOutputs =
+                outputs.stream().filter(application::writesTopic).toList();
+        if (sharedInputs.isEmpty() || sharedOutputs.isEmpty()) {
+            return null;
+        }
+        String id = application.getId();
+        return "application '" + id + "' also reads " + sharedInputs + " and writes " + sharedOutputs
+                + ", so results would repeat. To join it, set application.id=" + id
+                + ". To replace it, follow docs/migration.md or run 'attest reset' on it. If both are intended, set "
+                + AttestConfig.TOPICS_SHARED_WITH + "=" + id;
+    }
+
+    private boolean pollExistingResults() {
+        ResultFormat format = options.resultFormat();
+        if (format == null || !options.sharingApplicationIds().isEmpty()) {
+            return true;
+        }
+        if (results == null) {
+            results = new ExistingResultSearch(log, inputs, outputs, actual, format, scheduling);
+        }
+        if (!results.poll()) {
+            return false;
+        }
+        String finding = results.getFinding();
+        if (finding != null) {
+            refusal = finding
+                    + ", which this new application would write again. Check application.id. If the application's"
+                    + " topics were lost, start a worker that has its disk, or restore a backup (docs/runbook.md). To write"
+                    + " all results again, run 'attest reset' first";
+        }
+        return true;
+    }
+}
