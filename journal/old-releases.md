@@ -45,3 +45,21 @@ same records: the topic has kept 1 processed and 2 new records, or it was recrea
 offset 1, the second at 0. The commit has no topic ID, the rollback has deleted the identity record, 0.2.0 publishes the position
 into either topic, and producers choose the timestamps. Nothing can be recorded now, because the recreation can precede the
 upgrade. Each default repeats or loses results in the other history.
+
+## A paused worker of 0.3.0 meets level 4
+
+**Symptom.** `RollingUpgradeIT` resumed a worker of 0.3.0 after the level had risen. It halted with "store '(binary text)' has the
+unknown kind 248".
+
+**Cause.** Level 4 stored its typed fields as an attribute whose value is no string. The wrong guess was that the level keeps older
+workers away from such records, but a resumed worker reads its changelogs and the control topic in any order. It parsed the fields
+as names. Depending on their random bytes, it reports a newer format, which halts its own copy, or a damaged changelog, which halts
+the task on all workers.
+
+| Option | Result |
+| --- | --- |
+| Fields in a valid attribute | 0.3.0 would accept the record, and apply changes whose meaning it does not know |
+| Format version 3 | The same refusal, but the version seeds the hash and selects the layout of all files |
+| A store definition of an unknown kind (chosen) | 0.3.0 refuses it as a newer format, in commit records and in manifests, and names "#feature level 4" |
+
+**Test.** `SchemaCodecTest`, and the final check of the logs in `RollingUpgradeIT`.

@@ -6,9 +6,9 @@ import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecordDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -16,6 +16,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /** The barriers and the committed commit records of one task's changelog, from its start. */
 record ChangelogHistory(int partition, List<Entry> entries) {
+    /** Transfer anchors and audit checkpoints. */
+    private static final Set<String> IGNORED_KEYS = Set.of("anchor", "audit");
+
     /** A commit record, or a barrier if {@code commit} is null. Both name the offset of their claim. */
     record Entry(long offset, long claimOffset, CommitHeader commit) {}
 
@@ -32,7 +35,7 @@ record ChangelogHistory(int partition, List<Entry> entries) {
             List<Entry> entries = histories
                     .computeIfAbsent(record.partition(), number -> new ChangelogHistory(number, new ArrayList<>()))
                     .entries();
-            if (Arrays.equals(record.key(), "anchor".getBytes(StandardCharsets.UTF_8))) {
+            if (record.key() != null && IGNORED_KEYS.contains(new String(record.key(), StandardCharsets.UTF_8))) {
                 return;
             }
             OutputIndex index = OutputIndex.decodeRecord(

@@ -87,7 +87,7 @@ abstract class UpgradeTestBase {
                 oldWorker
                         .readLog()
                         .replaceAll(
-                                ": HALT: .*(has format version 2|feature level . is unknown|identity is not registered yet)",
+                                ": HALT: .*(has format version 2|'#feature level 4' has the unknown kind 0|feature level . is unknown|identity is not registered yet)",
                                 ""));
         replaceWorker(0, Installation.getLauncher());
         checkAfterLoad(job);

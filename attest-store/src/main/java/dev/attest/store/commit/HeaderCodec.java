@@ -112,8 +112,11 @@ public final class HeaderCodec {
     }
 
     public static StoreDefinition readDefinition(ByteReader input) {
-        String name = input.readString();
-        int code = input.readByte();
+        return readDefinition(input.readString(), input.readByte(), input);
+    }
+
+    /** Reads the rest of a definition whose {@code name} and kind {@code code} are read. */
+    static StoreDefinition readDefinition(String name, int code, ByteReader input) {
         StoreDefinition.Kind kind = switch (code) {
             case KEY_VALUE -> StoreDefinition.Kind.KEY_VALUE;
             case WINDOWED_SET -> StoreDefinition.Kind.WINDOWED_SET;

@@ -3,6 +3,7 @@ package dev.attest.store.commit;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CommitSchema;
 import dev.attest.store.InputProgress;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
@@ -18,8 +19,13 @@ import java.util.function.Function;
 
 /** Encodes a {@link CommitSchema}: its fingerprint (4), and the lists of topics, topic IDs, attributes and stores. */
 public final class SchemaCodec {
-    /** The name of a first attribute whose value is {@link CommitSchema#fields} instead of a string. */
-    private static final String FIELDS_NAME = "";
+    /**
+     * {@link CommitSchema#fields} are stored like a store with this name and an unknown kind, which 0.3.0 refuses as a newer
+     * format. It could take any other addition for a damaged changelog, and halt the task on all workers.
+     */
+    private static final String FIELDS_NAME = "#feature level 4";
+
+    private static final int FIELDS_KIND = 0;
 
     private SchemaCodec() {}
 
@@ -57,15 +63,14 @@ public final class SchemaCodec {
         output.writeInt(schema.fingerprint());
         output.writeVarLong(schema.topics().size());
         schema.topics().forEach(output::writeString);
-        output.writeVarLong(schema.topicIds().size());
-        writeEntries(output, schema.topicIds(), output::writeUuid);
-        output.writeVarLong(schema.attributes().size() + (schema.fields().isEmpty() ? 0L : 1L));
+        writeMap(output, schema.topicIds(), output::writeUuid);
+        writeMap(output, schema.attributes(), output::writeString);
+        output.writeVarLong(schema.stores().size() + (schema.fields().isEmpty() ? 0L : 1L));
         if (!schema.fields().isEmpty()) {
             output.writeString(FIELDS_NAME);
+            output.writeByte(FIELDS_KIND);
             schema.fields().writeTo(output);
         }
-        writeEntries(output, schema.attributes(), output::writeString);
-        output.writeVarLong(schema.stores().size());
         schema.stores().forEach(definition -> HeaderCodec.writeDefinition(output, definition));
     }
 
@@ -73,26 +78,23 @@ public final class SchemaCodec {
         int fingerprint = input.readInt();
         List<String> topics = readList(input, ByteReader::readString);
         SortedMap<String, UUID> topicIds = readMap(input, ByteReader::readUuid);
-        SortedMap<String, String> attributes = new TreeMap<>();
+        SortedMap<String, String> attributes = readMap(input, ByteReader::readString);
         TaggedFields fields = TaggedFields.EMPTY;
+        List<StoreDefinition> stores = new ArrayList<>();
         for (int count = input.readCount(); count > 0; count--) {
             String name = input.readString();
-            if (name.equals(FIELDS_NAME)) {
+            int kind = input.readByte();
+            if (kind == FIELDS_KIND) {
                 fields = TaggedFields.readFrom(input, "a commit schema");
             } else {
-                attributes.put(name, input.readString());
+                stores.add(HeaderCodec.readDefinition(name, kind, input));
             }
         }
-        return new CommitSchema(
-                fingerprint,
-                topics,
-                topicIds,
-                Collections.unmodifiableSortedMap(attributes),
-                fields,
-                readList(input, HeaderCodec::readDefinition));
+        return new CommitSchema(fingerprint, topics, topicIds, attributes, fields, List.copyOf(stores));
     }
 
-    private static <T> void writeEntries(ByteWriter output, SortedMap<String, T> map, Consumer<T> valueWriter) {
+    private static <T> void writeMap(ByteWriter output, SortedMap<String, T> map, Consumer<T> valueWriter) {
+        output.writeVarLong(map.size());
         map.forEach((name, value) -> {
             output.writeString(name);
             valueWriter.accept(value);
