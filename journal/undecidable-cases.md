@@ -11,7 +11,7 @@ A known issue may become an [assumption](../docs/guarantees.md#assumptions) only
 
 Every timestamp and every clock is equal in both. A monotonic clock would show the step, but does not outlast a restart or count a suspension. The same holds if the workers disagree with the brokers and the producers from a task's first timestamp on: workers that are four hours slow see what correct workers see beside brokers and producers that are four hours fast. Waiting would be safe, but would let one host's clock stop a task for good, and the payments rules give a worker's clock no say in a result.
 
-**What evidence does show** waits as `CLOCK_DISAGREEMENT`: a task's time does not follow the brokers beyond the workers' clock. A takeover by a slower worker still defeats that, although a commit could record the dispute ([first fix](fast-broker-clock.md), [second](worker-clock-majority.md), [third](clock-majority-after-restart.md)).
+**What evidence does show** waits as `CLOCK_DISAGREEMENT`: a task's time does not follow the brokers beyond the workers' clock. A commit records the dispute (`ClockDispute`), so that a slower worker that takes the task over waits too ([first fix](fast-broker-clock.md), [second](worker-clock-majority.md), [third](clock-majority-after-restart.md)).
 
 ## An import file is a valid file of other rows
 

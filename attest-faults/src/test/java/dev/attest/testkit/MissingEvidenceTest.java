@@ -94,7 +94,6 @@ class MissingEvidenceTest {
     }
 
     @Test
-    @KnownBug("results under the slow worker")
     void futureTimestampsStillWaitAfterASlowWorkerTakesOver() {
         cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
         IntStream.range(0, 4).forEach(step -> appendRecord(INPUT, 0, "key", step * 55L * MINUTE_MS));

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.changelog.Changelog;
+import dev.attest.execution.EpochCorrection;
 import dev.attest.log.PositionLostException;
 import dev.attest.protocol.ScratchReplay;
 import dev.attest.runtime.BlockingScheduling;
@@ -19,6 +20,7 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.set.LiveMembers;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The verified state of one task at its last confirmed commit, rebuilt from the changelog into temporary files. */
@@ -72,7 +74,11 @@ public final class TaskSnapshot implements AutoCloseable {
         }
         CommitHeader header = commit.header();
         CommitChain chain = new CommitChain(header, commit.offset() + 1, header.sessionId(), header.claimOffset());
-        Consumer<CommitRecord> decoder = record -> LiveMembers.visitMembers(record, storeName, visitor);
+        LongUnaryOperator translation = EpochCorrection.createSecondsTranslation(header.progress(), storeName);
+        Consumer<CommitRecord> decoder = record -> LiveMembers.visitMembers(
+                record,
+                storeName,
+                (key, member, seconds) -> visitor.visitMember(key, member, translation.applyAsLong(seconds)));
         if (header.getVersion() == FormatVersion.V1) {
             store.exportState(chain, header.progress(), RECORD_BYTES, decoder);
             return;

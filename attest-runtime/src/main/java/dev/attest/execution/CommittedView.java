@@ -80,12 +80,14 @@ final class CommittedView implements CommittedState {
     @Override
     public <K, M> boolean containsMember(WindowedSetSpec<K, M> spec, K key, M member) {
         access.checkAccess();
-        return reader.getWindowedSet(stores.getDefinition(spec.name(), StoreDefinition.Kind.WINDOWED_SET)
-                        .name())
-                .contains(
-                        stores.bind(spec, spec.keySerde()).encode(key),
-                        stores.bind(spec, spec.memberSerde()).encode(member),
-                        time.getStoreTime(spec.name()).getTimeMs() / 1000);
+        StoreDefinition definition = stores.getDefinition(spec.name(), StoreDefinition.Kind.WINDOWED_SET);
+        TaskTime.StoreTime storeTime = time.getStoreTime(spec.name());
+        return storeTime.containsPair(
+                reader.getWindowedSet(definition.name()),
+                stores.bind(spec, spec.keySerde()).encode(key),
+                stores.bind(spec, spec.memberSerde()).encode(member),
+                definition.windowSeconds(),
+                storeTime.getTimeMs() / 1000);
     }
 
     @Override

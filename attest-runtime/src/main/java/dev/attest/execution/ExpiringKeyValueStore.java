@@ -25,7 +25,13 @@ final class ExpiringKeyValueStore<K, V> extends TypedKeyValueStore<K, V> {
 
     @Override
     boolean isLive(byte[] stored) {
-        return time.getReadTimeMs() <= TimePrefix.getTimeMs(stored);
+        long readTimeMs = time.getReadTimeMs();
+        long expiryMs = TimePrefix.getTimeMs(stored);
+        if (readTimeMs <= expiryMs) {
+            return true;
+        }
+        EpochCorrection correction = time.findCorrection(readTimeMs);
+        return correction != null && correction.retainsEntry(expiryMs, timeToLiveMs, readTimeMs);
     }
 
     @Override

@@ -30,6 +30,10 @@ final class ExpiryPurge {
         passMs = (timeToLiveMs + 1) / 2;
     }
 
+    long getTimeToLiveMs() {
+        return timeToLiveMs;
+    }
+
     /** Returns whether {@code cursor} is from a longer time to live, and therefore due at once. */
     boolean isScheduledTooLate(byte[] cursor, long nowMs) {
         return TimePrefix.getTimeMs(cursor) - passMs > nowMs

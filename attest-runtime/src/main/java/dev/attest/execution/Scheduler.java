@@ -238,11 +238,11 @@ final class Scheduler {
                 spec,
                 name,
                 first::get,
-                () -> purge.isScheduledTooLate(first.get(), time.getPurgeTimeMs())
+                () -> purge.isScheduledTooLate(first.get(), time.getDeletionTimeMs(purge.getTimeToLiveMs()))
                         ? Long.MAX_VALUE
-                        : time.getPurgeTimeMs(),
+                        : time.getDeletionTimeMs(purge.getTimeToLiveMs()),
                 0,
-                () -> cursor -> purge.runStep(cursor, time.getPurgeTimeMs()));
+                () -> cursor -> purge.runStep(cursor, time.getDeletionTimeMs(purge.getTimeToLiveMs())));
     }
 
     private <K> Schedule prepareTimers(Application.TimerBinding<K> binding) {

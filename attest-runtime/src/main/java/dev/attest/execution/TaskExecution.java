@@ -94,6 +94,7 @@ final class TaskExecution implements Execution {
 
         if (order == null) {
             order = createOrder();
+            scope.startStoreTimes();
         }
         scope.getAccess().enter();
         try {
@@ -246,7 +247,8 @@ final class TaskExecution implements Execution {
                 drainedProgress.topicIds(),
                 Collections.unmodifiableSortedMap(attributes),
                 drainedProgress.fields());
-        drainedProgress = tables.saveAttributes(progress, order == null ? 0 : order.getMinCallTimeMs());
+        drainedProgress =
+                tables.saveAttributes(scope.saveFields(progress), order == null ? 0 : order.getMinCallTimeMs());
         for (InputRunner<?, ?> input : inputs) {
             drainedProgress = input.getQueue().getPlannedReplay().saveField(drainedProgress);
         }

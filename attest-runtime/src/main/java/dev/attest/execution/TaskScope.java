@@ -21,9 +21,12 @@ import dev.attest.log.Topics;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
+import dev.attest.program.LogQueries;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
@@ -48,14 +51,17 @@ final class TaskScope implements TaskContext {
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final Map<String, Handover> handoversByTopic = new HashMap<>();
     private final List<String> inputTopics;
+    private final List<StoreDefinition> windowedSets;
     private final TypedStores stores;
     private final TaskTime time;
+    private final TimeJumpReporter jumpReporter;
     private final LateRecords lateRecords;
     private final OutputPartitionCounts outputPartitionCounts;
     private final @Nullable StatePartitionCheck partitionCheck;
     private final RecordId auxiliaryId;
     private boolean isInAuxiliaryCall;
     private boolean isRemovalApplied;
+    private boolean areStoreTimesStarted;
     private @Nullable InputChecks currentInput;
     private Destination.@Nullable HeaderSource stageHeaders;
     private @Nullable Request<Long> brokerTimeRequest;
@@ -75,7 +81,12 @@ final class TaskScope implements TaskContext {
                 context.progress(),
                 transaction,
                 () -> Optional.ofNullable(currentInput).map(InputChecks::readFirstRecord));
+        jumpReporter = new TimeJumpReporter(
+                context.partition(), application.stores(), time.getStreamTimeMs(), context.clock());
         outputPartitionCounts = new OutputPartitionCounts(context);
+        windowedSets = definitions.stream()
+                .filter(definition -> definition.kind() == StoreDefinition.Kind.WINDOWED_SET)
+                .toList();
         stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
         partitionCheck = application.partitionCheck() == null
                 ? null
@@ -216,6 +227,24 @@ final class TaskScope implements TaskContext {
         currentInput = null;
         answeredWait = null;
         time.endRecord();
+        jumpReporter.recordTime(time.getStreamTimeMs());
+    }
+
+    /** Precedes the first step, once each store follows its clock. */
+    void startStoreTimes() {
+        areStoreTimesStarted = true;
+        application.stores().stream()
+                .filter(store -> TimeJumpReporter.getLifetimeMs(store) < Long.MAX_VALUE)
+                .forEach(store -> time.getStoreTime(store.name()).startCorrection());
+    }
+
+    /** Returns {@code progress} with the typed fields that the feature level permits. */
+    InputProgress saveFields(InputProgress progress) {
+        LogQueries queries = context.queries();
+        return queries.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
+                ? time.saveFields(
+                        progress, queries.getWorkerTimeMs(context.clock()), queries.getBrokerTimeLowerBoundMs())
+                : progress;
     }
 
     private void recordLookup(StoreSpec store) {
@@ -273,11 +302,12 @@ final class TaskScope implements TaskContext {
 
     /** Passes each windowed set's own time to the write buffer, and stores what the next execution needs. */
     void prepareSeal(Map<String, String> attributes) {
-        for (StoreSpec store : application.stores()) {
-            TaskTime.StoreTime storeTime = time.getStoreTime(store.name());
-            if (store instanceof WindowedSetSpec<?, ?> && !storeTime.followsStreamTime()) {
-                context.state().setExpiryTimeMs(store.name(), storeTime.getPurgeTimeMs());
-            }
+        time.updateCorrections();
+        for (StoreDefinition set : windowedSets) {
+            long expiryTimeMs = areStoreTimesStarted
+                    ? time.getStoreTime(set.name()).getDeletionTimeMs(1000 * set.windowSeconds())
+                    : 0;
+            context.state().setExpiryTimeMs(set.name(), expiryTimeMs);
         }
         time.saveAttributes(attributes);
         lateRecords.saveAttribute(attributes);

@@ -3,6 +3,7 @@ package dev.attest.execution;
 import dev.attest.execution.ReplayExpectation.TimeBounds;
 import dev.attest.program.EventTimeState;
 import dev.attest.store.InputProgress;
+import dev.attest.store.WindowedSetReader;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -22,7 +23,12 @@ public final class TaskTime {
 
     private final SortedMap<String, StoreTime> storeTimes = new TreeMap<>();
     private final @Nullable RecordTransaction transaction;
+    private final SortedMap<String, EpochCorrection> corrections;
     private long streamTimeMs;
+    private boolean isClockDisputed;
+
+    /** False once no store's time can still need an {@link EpochCorrection}. */
+    private boolean hasPendingCorrection;
 
     /** The stream time of the current call in a job with ordered stages, whose operators each have their own. */
     private long orderedTimeMs = NONE;
@@ -39,6 +45,8 @@ public final class TaskTime {
     TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
         this.transaction = transaction;
         streamTimeMs = progress.streamTimeMs();
+        corrections = new TreeMap<>(EpochCorrection.readField(progress));
+        isClockDisputed = ClockDispute.isOpenIn(progress);
         pendingTimeMs = parsePendingTimeMs(progress);
 
         progress.attributes().forEach((name, value) -> {
@@ -134,10 +142,30 @@ public final class TaskTime {
         orderedTimeMs = NONE;
         isRecordUntimed = false;
         minWriteTimeMs = 0;
+        updateCorrections();
+    }
+
+    /** Notes each store's time between two steps. */
+    void updateCorrections() {
+        if (hasPendingCorrection) {
+            hasPendingCorrection = false;
+            storeTimes.values().forEach(StoreTime::updateCorrection);
+        }
+    }
+
+    boolean isClockDisputed() {
+        return isClockDisputed;
+    }
+
+    /** Returns {@code progress} with the fields of feature level 4. */
+    InputProgress saveFields(InputProgress progress, long workerTimeMs, long brokerTimeMs) {
+        InputProgress saved = ClockDispute.updateField(progress, getLatestTimeMs(), workerTimeMs, brokerTimeMs);
+        isClockDisputed = ClockDispute.isOpenIn(saved);
+        return EpochCorrection.saveField(saved, corrections);
     }
 
     StoreTime getStoreTime(String storeName) {
-        return storeTimes.computeIfAbsent(storeName, absent -> new StoreTime());
+        return storeTimes.computeIfAbsent(storeName, StoreTime::new);
     }
 
     void saveAttributes(Map<String, String> attributes) {
@@ -161,6 +189,74 @@ public final class TaskTime {
         private long previousTimeMs;
         private @Nullable LongSupplier operatorTimeMs;
         private boolean isVersioned;
+        private final String storeName;
+        private @Nullable EpochCorrection correction;
+
+        /** The store's time after the previous step, while its correction is pending. */
+        private long earlyTimeMs;
+
+        private StoreTime(String storeName) {
+            this.storeName = storeName;
+            correction = corrections.get(storeName);
+        }
+
+        /** Precedes the first step, for a store whose entries expire. Earlier releases recorded no pending correction. */
+        void startCorrection() {
+            if (getPurgeTimeMs() > 0) {
+                expectCorrection(getPurgeTimeMs());
+            }
+            updateCorrection();
+        }
+
+        private void expectCorrection(long timestampMs) {
+            if (correction == null && timestampMs < EpochCorrection.LIMIT_MS && !isVersioned) {
+                setCorrection(EpochCorrection.PENDING);
+                hasPendingCorrection = true;
+            }
+        }
+
+        private void updateCorrection() {
+            if (EpochCorrection.PENDING.equals(correction)) {
+                EpochCorrection completed = findCorrection(getPurgeTimeMs());
+                if (completed == null) {
+                    earlyTimeMs = getPurgeTimeMs();
+                    hasPendingCorrection = true;
+                } else {
+                    setCorrection(completed);
+                }
+            }
+        }
+
+        private void setCorrection(EpochCorrection value) {
+            correction = value;
+            corrections.put(storeName, value);
+        }
+
+        /** Returns the correction that applies to a read as of {@code timeMs}, which can be the one that causes it. */
+        @Nullable
+        EpochCorrection findCorrection(long timeMs) {
+            if (correction == null || timeMs < EpochCorrection.LIMIT_MS) {
+                return null;
+            }
+            return correction.equals(EpochCorrection.PENDING) ? new EpochCorrection(earlyTimeMs, timeMs) : correction;
+        }
+
+        /** Returns the time by which entries with a window or time to live of {@code lifetimeMs} may be deleted. */
+        long getDeletionTimeMs(long lifetimeMs) {
+            long timeMs = getPurgeTimeMs();
+            EpochCorrection current = findCorrection(timeMs);
+            // A set's window ends with a whole second.
+            return current != null && timeMs - current.afterMs() - 1000 < lifetimeMs ? current.beforeMs() : timeMs;
+        }
+
+        /** Returns whether the set {@code pairs} has the pair at {@code timeSeconds}. */
+        boolean containsPair(WindowedSetReader pairs, byte[] key, byte[] member, long windowSeconds, long timeSeconds) {
+            if (pairs.contains(key, member, timeSeconds)) {
+                return true;
+            }
+            EpochCorrection current = correction == null ? null : findCorrection(getReadTimeMs());
+            return current != null && current.retainsPair(pairs, key, member, windowSeconds, timeSeconds);
+        }
 
         /** In a job with ordered stages, {@code timeMs} gives the stream time of the store's operator. */
         void followOperator(LongSupplier timeMs) {
@@ -175,10 +271,6 @@ public final class TaskTime {
 
         boolean isOwn() {
             return ownTimeMs != NONE && !isVersioned;
-        }
-
-        boolean followsStreamTime() {
-            return !isOwn() && operatorTimeMs == null;
         }
 
         long getTimeMs() {
@@ -219,6 +311,7 @@ public final class TaskTime {
 
         /** Own time starts below stream time only if {@code isEmpty}, so that no expired entry returns. */
         void beginWrite(boolean isEmpty) {
+            expectCorrection(getTimestampMs());
             if ((isRecordUntimed || isOwn()) && getCallTimeMs() > ownTimeMs) {
                 Objects.requireNonNull(transaction, "committed state is read-only")
                         .enlist(this);

@@ -32,7 +32,7 @@ final class TimeJumpCheck {
 
     /**
      * Returns the highest time that needs no wait. A task's time passes the workers' limit only with its first timestamp, or
-     * under other workers. That is the ordinary input of slow workers, so from then on only a jump waits.
+     * under other workers. That is the ordinary input of slow workers, so from then on only a jump waits, unless a {@link ClockDispute} is open.
      */
     static long computeLimitMs(TaskTime time, long workerTimeMs) {
         long latestMs = time.getLatestTimeMs();
@@ -40,7 +40,7 @@ final class TimeJumpCheck {
             return Long.MAX_VALUE;
         }
         long workerLimitMs = workerTimeMs + TaskTime.MAX_LEAD_MS;
-        return latestMs > workerLimitMs + HYSTERESIS_MS
+        return latestMs > workerLimitMs + HYSTERESIS_MS && !time.isClockDisputed()
                 ? latestMs + TaskTime.MAX_LEAD_MS
                 : Math.max(latestMs, workerLimitMs);
     }

@@ -27,7 +27,7 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
     @Override
     public boolean contains(K key, M member) {
         byte[] keyBytes = keys.encode(key);
-        return pairs.contains(keyBytes, members.encode(member), time.getReadTimeMs() / 1000);
+        return time.containsPair(pairs, keyBytes, members.encode(member), windowSeconds, time.getReadTimeMs() / 1000);
     }
 
     @Override
@@ -56,7 +56,7 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
                 Math.max(timeSeconds, Math.min(replayEndTimeMs / 1000, timestampSeconds + windowSeconds));
         if (timeSeconds - timestampSeconds > windowSeconds
                 || Math.max(timestampMs, 0) / 1000 < pairs.getExpiryFloorSeconds()
-                || pairs.contains(keyBytes, memberBytes, lookupTimeSeconds)) {
+                || time.containsPair(pairs, keyBytes, memberBytes, windowSeconds, lookupTimeSeconds)) {
             return false;
         }
         pairs.add(keyBytes, memberBytes, timestampSeconds);
