@@ -33,7 +33,8 @@ record Caller(
     enum Lookup {
         IN_FACTORY,
         DECLARED_WITH_USES,
-        UNDECLARED
+        /** Its factory looks up its stores, and each call its stages. */
+        STAGES_PER_CALL
     }
 
     boolean isHandler() {
@@ -50,14 +51,6 @@ record Caller(
 
     Caller withLookup(Lookup value) {
         return new Caller(name, kind, mode, stores, stages, value, feedbackDelayMs);
-    }
-
-    /** Returns what the application knows of this caller before its first call. */
-    Caller omitUndeclaredUses() {
-        return lookup == Lookup.UNDECLARED
-                ? new Caller(
-                        name, kind, mode, stores.subList(0, isHandler() ? 1 : 0), List.of(), lookup, feedbackDelayMs)
-                : this;
     }
 
     @Override

@@ -173,8 +173,11 @@ public final class JobApplication {
 
     private CallContext createContext(Caller caller, TaskContext task) {
         TaskCallContext context = new TaskCallContext(task);
-        if (caller.lookup() == Caller.Lookup.IN_FACTORY) {
-            listResources(caller).forEach(context::lookUpResource);
+        switch (caller.lookup()) {
+            case IN_FACTORY -> listResources(caller).forEach(context::lookUpResource);
+            case STAGES_PER_CALL ->
+                caller.stores().stream().map(TaskCallContext::defineStore).forEach(context::lookUpResource);
+            case DECLARED_WITH_USES -> {}
         }
         return context;
     }

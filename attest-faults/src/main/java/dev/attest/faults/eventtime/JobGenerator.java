@@ -34,8 +34,7 @@ public final class JobGenerator {
     public static RandomJob generateJob(long seed, long startEpochMs) {
         JobGenerator generator = new JobGenerator(seed);
         RandomJob.Settings settings = generator.drawSettings();
-        JobGraph declaredGraph = generator.drawGraph();
-        JobGraph graph = settings.requiresDeterminism() ? declaredGraph : generator.removeDeclarations(declaredGraph);
+        JobGraph graph = generator.drawLookups(generator.drawGraph(), settings);
         return new RandomJob(
                 settings, graph, new InputGenerator(generator.random, settings, graph, startEpochMs).drawInputs());
     }
@@ -139,8 +138,7 @@ public final class JobGenerator {
                 .filter(index -> random.drawChance(index == nextIndex ? 0.85 : 0.4))
                 .mapToObj(stages::get)
                 .toList();
-        Caller.Lookup lookup = random.drawChance(0.3) ? Caller.Lookup.DECLARED_WITH_USES : Caller.Lookup.IN_FACTORY;
-        return new Caller(name, kind, random.drawElement(MODES), stores, targets, lookup, null);
+        return new Caller(name, kind, random.drawElement(MODES), stores, targets, Caller.Lookup.IN_FACTORY, null);
     }
 
     /** Most draws have a cycle, so only some of those are kept. */
@@ -160,19 +158,36 @@ public final class JobGenerator {
         return graph;
     }
 
-    /** Keeps the declarations of a job with feedback, which requires them, and those that give an {@code UNTIMED} source its time. */
-    private JobGraph removeDeclarations(JobGraph graph) {
-        List<Caller> callers = graph.getDeclaredCallers().stream()
-                .map(caller -> caller.kind() != Caller.Kind.TABLE && random.drawChance(0.5)
-                        ? caller.withLookup(Caller.Lookup.UNDECLARED)
-                        : caller)
-                .toList();
-        JobGraph known =
-                new JobGraph(callers.stream().map(Caller::omitUndeclaredUses).toList());
-        boolean isPermitted = callers.stream()
-                .allMatch(caller -> caller.feedbackDelayMs() == null
-                        && graph.isTimedByEmission(caller) == known.isTimedByEmission(caller.omitUndeclaredUses()));
-        return isPermitted && random.drawChance(0.3) ? new JobGraph(callers) : graph;
+    /** A job with feedback, or one that requires determinism, must declare its stages too. */
+    private JobGraph drawLookups(JobGraph graph, RandomJob.Settings settings) {
+        boolean hasStagesPerCall = !settings.requiresDeterminism()
+                && graph.getCallers().stream().allMatch(caller -> caller.feedbackDelayMs() == null)
+                && random.drawChance(0.4);
+        boolean declaresNoStage = hasStagesPerCall && graph.writesOnlyToLaterStages() && random.drawChance(0.7);
+        boolean hasTimedSource =
+                graph.getCallers().stream().anyMatch(caller -> caller.isSource() && caller.mode() != InputMode.UNTIMED);
+        List<Caller> callers = new ArrayList<>();
+        for (Caller caller : graph.getDeclaredCallers()) {
+            if (caller.kind() == Caller.Kind.TABLE) {
+                callers.add(caller);
+            } else if (hasTimedSource && graph.isTimedByEmission(caller)) {
+                // Its calls read stream time, which requires uses().
+                callers.add(caller.withLookup(Caller.Lookup.DECLARED_WITH_USES));
+                declaresNoStage = false;
+            } else {
+                callers.add(caller.withLookup(
+                        hasStagesPerCall && graph.listOwnStages(caller).isEmpty() && random.drawChance(0.5)
+                                ? Caller.Lookup.STAGES_PER_CALL
+                                : random.drawChance(0.3)
+                                        ? Caller.Lookup.DECLARED_WITH_USES
+                                        : Caller.Lookup.IN_FACTORY));
+            }
+        }
+        if (declaresNoStage) {
+            callers.replaceAll(caller ->
+                    caller.kind() == Caller.Kind.TABLE ? caller : caller.withLookup(Caller.Lookup.STAGES_PER_CALL));
+        }
+        return new JobGraph(callers);
     }
 
     private long drawTicks(int minimum, int maximum) {

@@ -64,6 +64,23 @@ final class JobGraph {
                 && caller.stores().stream().noneMatch(store -> store.kind() == Store.Kind.TABLE);
     }
 
+    /** Returns the stages that the operator of {@code caller} reads. */
+    List<Caller> listOwnStages(Caller caller) {
+        return callers.stream()
+                .filter(stage ->
+                        stage.kind() == Caller.Kind.STAGE && getOperator(stage.name()) == getOperator(caller.name()))
+                .toList();
+    }
+
+    /** Returns whether each operator writes only to operators whose stages were all added after its own. */
+    boolean writesOnlyToLaterStages() {
+        return callers.stream()
+                .allMatch(writer -> writer.stages().stream()
+                        .flatMap(stage -> listOwnStages(getCaller(stage)).stream())
+                        .allMatch(target -> listOwnStages(writer).stream()
+                                .allMatch(own -> getIndex(own.name()) < getIndex(target.name()))));
+    }
+
     /** Returns the stages that are on a cycle without a feedback stage. */
     List<Caller> listCyclicStages() {
         return callers.stream()

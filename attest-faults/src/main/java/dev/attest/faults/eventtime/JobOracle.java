@@ -119,11 +119,8 @@ public final class JobOracle {
         }
     }
 
-    /** The calls of different callers have no order while their shared store is unknown to the product. */
     private Queue<ExpectedResult> getQueue(int task, CallResult result) {
-        int group = job.hasUndeclaredUses()
-                ? job.getGraph().getIndex(result.caller())
-                : job.getGraph().getOperator(result.caller());
-        return expectedResults.computeIfAbsent(task + "/" + group, name -> new ArrayDeque<>());
+        int operator = job.getGraph().getOperator(result.caller());
+        return expectedResults.computeIfAbsent(task + "/" + operator, name -> new ArrayDeque<>());
     }
 }

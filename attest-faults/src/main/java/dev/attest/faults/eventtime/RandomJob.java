@@ -45,11 +45,6 @@ public final class RandomJob {
         return inputs;
     }
 
-    /** Returns whether a task may halt at an undeclared use, instead of giving the expected results. */
-    public boolean hasUndeclaredUses() {
-        return graph.getCallers().stream().anyMatch(caller -> caller.lookup() == Caller.Lookup.UNDECLARED);
-    }
-
     /** Returns the names of the features that the job has. */
     public List<String> listFeatures() {
         List<String> features = new ArrayList<>(List.of("arrival " + settings.arrival()));
@@ -58,6 +53,11 @@ public final class RandomJob {
                     + caller.kind()
                     + (graph.isTimedByEmission(caller) ? " alone" : ""));
             features.add("lookup " + caller.lookup());
+            if (caller.lookup() == Caller.Lookup.STAGES_PER_CALL
+                    && caller.kind() == Caller.Kind.STAGE
+                    && !caller.stages().isEmpty()) {
+                features.add("an undeclared write between stages");
+            }
             if (caller.feedbackDelayMs() != null) {
                 features.add(caller.feedbackDelayMs() == 0 ? "feedback without delay" : "feedback with delay");
             }

@@ -53,8 +53,7 @@ public final class StateOracle {
     }
 
     private boolean hasOperatorTime(CallResult result) {
-        return !job.hasUndeclaredUses()
-                && !job.getGraph().isTimedByEmission(job.getGraph().getCaller(result.caller()));
+        return !job.getGraph().isTimedByEmission(job.getGraph().getCaller(result.caller()));
     }
 
     private long raiseTime(CallResult result, long timeMs) {

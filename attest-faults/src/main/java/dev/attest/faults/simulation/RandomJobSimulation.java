@@ -34,9 +34,6 @@ final class RandomJobSimulation {
     /** Without a commit for this long, each floor and watermark is final. */
     private static final long IDLE_PERIOD_MS = 6_000;
 
-    /** Part of the reason of the halt at an undeclared use. */
-    private static final String UNDECLARED_USE = "uses(";
-
     private final long seed;
     private final RandomJob job;
     private final JobOracle oracle;
@@ -62,34 +59,20 @@ final class RandomJobSimulation {
     Coverage run() {
         Coverage coverage = simulation.getCoverage();
         environment.recorder().note("runs", environment.scenario().toString());
-        try {
-            job.getInputs().stream()
-                    .collect(Collectors.groupingBy(JobInput::batch, TreeMap::new, Collectors.toList()))
-                    .values()
-                    .forEach(this::runBatch);
-            coverage.add("jobs that match under faults", 1);
-            coverage.add("job results", oracle.getResultCount());
-            coverage.add("job results of late records", oracle.getLateRecordCount());
-            job.listFeatures().forEach(feature -> coverage.add("job with " + feature, 1));
-        } catch (AssertionError e) {
-            if (!isPermittedHalt(e)) {
-                throw e;
-            }
-            coverage.add("jobs that halt at an undeclared use", 1);
-        }
+        job.getInputs().stream()
+                .collect(Collectors.groupingBy(JobInput::batch, TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(this::runBatch);
         try {
             new DriverRun(job, seed).run();
-            coverage.add("jobs that match in the test driver", 1);
         } catch (AssertionError | TaskHaltedException e) {
-            if (!isPermittedHalt(e)) {
-                throw new AssertionError("DriverMatchesSpecification: " + e.getMessage(), e);
-            }
+            throw new AssertionError("DriverMatchesSpecification: " + e.getMessage(), e);
         }
+        coverage.add("jobs that match under faults and in the test driver", 1);
+        coverage.add("job results", oracle.getResultCount());
+        coverage.add("job results of late records", oracle.getLateRecordCount());
+        job.listFeatures().forEach(feature -> coverage.add("job with " + feature, 1));
         return coverage;
-    }
-
-    private boolean isPermittedHalt(Throwable failure) {
-        return job.hasUndeclaredUses() && String.valueOf(failure.getMessage()).contains(UNDECLARED_USE);
     }
 
     private Scenario drawScenario(Scheduler random) {
@@ -109,9 +92,6 @@ final class RandomJobSimulation {
         }
         if (event instanceof Event.Committed committed) {
             checkProgress(committed.commit().header().progress());
-        } else if (event instanceof Event.VerdictGiven given
-                && given.verdict().reason().contains(UNDECLARED_USE)) {
-            throw new AssertionError("a task has halted at an undeclared use");
         }
     }
 
@@ -130,7 +110,6 @@ final class RandomJobSimulation {
     }
 
     private void runBatch(List<JobInput> inputs) {
-
         for (JobInput input : inputs) {
             if (input.arrivalMs() == 0) {
                 appendInput(input);
@@ -182,13 +161,8 @@ final class RandomJobSimulation {
         try {
             return oracle.checkResults();
         } catch (AssertionError e) {
-            long timeMs = getScheduler().getMonotonicMs();
-            if (job.hasUndeclaredUses()) {
-                // The call that this result has overtaken must halt its task.
-                simulation.getCoverage().add("jobs with a result out of order before their halt", 1);
-                simulation.runFor(PROGRESS_TIMEOUT_MS);
-            }
-            throw new AssertionError("ResultsMatchSpecification at " + timeMs + " ms: " + e.getMessage(), e);
+            throw new AssertionError(
+                    "ResultsMatchSpecification at " + getScheduler().getMonotonicMs() + " ms: " + e.getMessage(), e);
         }
     }
 

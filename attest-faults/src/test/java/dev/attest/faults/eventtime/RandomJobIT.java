@@ -67,7 +67,6 @@ class RandomJobIT {
                     RandomJob job = JobGenerator.generateJob(seed, Scheduler.START_EPOCH_MS);
                     return job.getSettings().arrival() == arrival
                             && job.getSettings().taskCount() > 1
-                            && !job.hasUndeclaredUses()
                             && JobInput.computePeriodMs(job.getInputs()) > MIN_INPUT_PERIOD_MS
                             && JobInput.computePeriodMs(job.getInputs()) < MAX_INPUT_PERIOD_MS
                             && new Specification(job, Map.of()).getResults().size()

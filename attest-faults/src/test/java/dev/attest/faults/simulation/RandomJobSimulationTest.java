@@ -16,9 +16,8 @@ class RandomJobSimulationTest {
                 .as("failures by seed. Replay one with: attest-faults/simulate --event-time --seed SEED")
                 .isEmpty();
         Map<String, Long> counts = result.coverage().getCounts();
-        assertThat(counts.get("jobs that match under faults")).isGreaterThan(SEED_COUNT * 9 / 10);
-        assertThat(counts.get("jobs that match in the test driver")).isGreaterThan(SEED_COUNT * 9 / 10);
         assertThat(counts)
+                .containsEntry("jobs that match under faults and in the test driver", SEED_COUNT)
                 .containsKeys(
                         "job with arrival ON_TIME",
                         "job with arrival BATCHES",
@@ -40,7 +39,8 @@ class RandomJobSimulationTest {
                         "job with feedback with delay",
                         "job with feedback without delay",
                         "job with lookup DECLARED_WITH_USES",
-                        "job with lookup UNDECLARED",
+                        "job with lookup STAGES_PER_CALL",
+                        "job with an undeclared write between stages",
                         "job with advanceTimeWhenIdle",
                         "job with requireDeterminism",
                         "job results of late records",
