@@ -191,6 +191,9 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Void> writeCommitMarker(TopicPartition partition, TransactionId transaction);
 
+    /** Like {@link #writeCommitMarker}, for a transaction that no coordinator will end and that an operator aborts. */
+    CompletableFuture<Void> writeAbortMarker(TopicPartition partition, TransactionId transaction);
+
     /** Returns the traffic so far, by the role of the client. */
     default Map<String, Traffic> getTraffic() {
         return Map.of();

@@ -7,7 +7,7 @@ public final class AcceptanceRequiredException extends IllegalStateException {
     private final transient Plan plan;
 
     AcceptanceRequiredException(Plan plan) {
-        super("the plan is not exact, and was not applied. To accept these losses, repeat the command with --accept "
+        super("the plan was not applied, because it is not exact. To accept these losses, pass --accept "
                 + plan.computeHash()
                 + plan.unacceptedLosses().stream().map(loss -> "\n  " + loss).collect(Collectors.joining()));
         this.plan = plan;

@@ -37,6 +37,13 @@ public record Plan(
                 .formatHex(DigestUtils.sha256(HASH_CODEC.encode(new HashInput(observations, losses))), 0, HASH_BYTES);
     }
 
+    /** Throws {@link RefusalException} unless {@link #refusals} is empty. */
+    public void throwRefusals() {
+        if (!refusals.isEmpty()) {
+            throw new RefusalException(String.join("\n", refusals));
+        }
+    }
+
     public boolean needsAcceptance() {
         return !unacceptedLosses.isEmpty();
     }

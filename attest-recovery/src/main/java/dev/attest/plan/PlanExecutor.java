@@ -38,7 +38,8 @@ public record PlanExecutor(Set<String> acceptedHashes, Consumer<String> printer)
                 + " fences. Stop any other command of this application, and run this one again");
     }
 
-    private void requireAcceptance(Plan plan) {
+    /** Prints the steps and throws {@link AcceptanceRequiredException} if {@code plan} has a loss that is not accepted. */
+    public void requireAcceptance(Plan plan) {
         if (plan.needsAcceptance() && !acceptedHashes.contains(plan.computeHash())) {
             plan.steps().forEach(step -> printer.accept("Would " + step.description()));
             throw new AcceptanceRequiredException(plan);
@@ -51,8 +52,6 @@ public record PlanExecutor(Set<String> acceptedHashes, Consumer<String> printer)
             step.change().run();
             printer.accept("Done: " + step.description());
         }
-        if (!plan.refusals().isEmpty()) {
-            throw new RefusalException(String.join("\n", plan.refusals()));
-        }
+        plan.throwRefusals();
     }
 }

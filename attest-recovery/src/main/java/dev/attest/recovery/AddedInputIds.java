@@ -30,10 +30,9 @@ record AddedInputIds(DamagedLog log, int partition, CommitHeader last) {
             }
         });
         if (!topicIds.equals(supplement.topicIds())) {
-            log.applyChange(
+            log.addAppend(
                     "record the topic IDs of the inputs that task " + partition + " reads again",
-                    () -> log.readBack(log.getControlWriter()
-                            .append(new CommitSupplement(partition, topicIds, supplement.attributes()))));
+                    new CommitSupplement(partition, topicIds, supplement.attributes()));
         }
     }
 

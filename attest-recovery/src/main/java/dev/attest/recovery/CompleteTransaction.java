@@ -1,17 +1,119 @@
 package dev.attest.recovery;
 
+import dev.attest.audit.HangingTransaction;
+import dev.attest.audit.Tear;
+import dev.attest.control.HaltCause;
+import dev.attest.log.Log;
+import dev.attest.plan.Loss;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
-/** Ends a torn transaction of which Kafka has deleted aborted records. */
+/** Ends the transactions of halted tasks that have lost a marker, or that Kafka has ended both ways. */
 public final class CompleteTransaction {
     private CompleteTransaction() {}
 
-    /** Commits what is left of each halted task's torn transaction. The deleted results stay missing. */
+    /** Aborts what is hanging, and then commits what is left of each torn transaction. Deleted results stay missing. */
     public static void commitRemainders(DamagedLog log, List<Integer> partitions) {
-        for (int partition : partitions) {
-            log.applyChange(
-                    "commit the remaining records of any torn transaction of task " + partition,
-                    () -> new OperatorSession(log, partition, /* acceptsLoss= */ true).close());
+        if (endHangingTransactions(log, partitions)) {
+            log.setDependentAction(unused -> commitRemainders(log, partitions));
+        } else {
+            partitions.forEach(partition -> planRepair(log, partition));
         }
+    }
+
+    /** Returns whether there is one. An abort deletes no record: a repair or a rewind writes those of a committed transaction again. */
+    static boolean endHangingTransactions(DamagedLog log, List<Integer> partitions) {
+        partitions.forEach(log::requireFencedSessions);
+        List<Long> producerIds = new ArrayList<>();
+        for (int task = 0; task < log.getSource().getPartitionCount(); task++) {
+            producerIds.addAll(log.listProducerIds(task));
+            if (log.findCause(task) instanceof HaltCause.OpenTransaction open) {
+                producerIds.add(open.producerId());
+            }
+        }
+        List<HangingTransaction> transactions = listUnstablePartitions(log).stream()
+                .flatMap(partition -> log.findHangingTransaction(partition, producerIds).stream())
+                .toList();
+        for (HangingTransaction hanging : transactions) {
+            log.addStep(
+                    "end the hanging transaction at offset " + hanging.startOffset() + " of " + hanging.partition(),
+                    () -> endTransaction(log, hanging));
+            // It can hide a later one.
+            log.setDependentAction(unused -> endHangingTransactions(log, partitions));
+        }
+        return !transactions.isEmpty();
+    }
+
+    /** Returns the application's partitions that have an open transaction, the changelog's first. */
+    private static List<TopicPartition> listUnstablePartitions(DamagedLog log) {
+        Log source = log.getSource().getLog();
+        Map<TopicPartition, CompletableFuture<Boolean>> checks = new LinkedHashMap<>();
+        Stream.concat(Stream.of(log.getTopics().getChangelog()), log.getTopics().outputs().stream())
+                .flatMap(topic -> IntStream.range(0, log.getPartitionCount(topic))
+                        .mapToObj(index -> new TopicPartition(topic, index)))
+                .forEach(partition -> checks.put(
+                        partition,
+                        source.getStableOffset(partition)
+                                .thenCombine(
+                                        source.getOffsets(partition),
+                                        (stableOffset, range) -> stableOffset < range.end())));
+        return checks.entrySet().stream()
+                .filter(check -> log.waitForResult("the last stable offset of " + check.getKey(), check.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** The audit of a task restores the commit marker if an output has all records of a transaction that its changelog has committed. */
+    private static void endTransaction(DamagedLog log, HangingTransaction hanging) {
+        TopicPartition partition = hanging.partition();
+        if (!partition.topic().equals(log.getTopics().getChangelog())) {
+            boolean isShared = log.getControl().isOutputShared(log.getTopicId(partition.topic()))
+                    || log.getPartitionCount(partition.topic())
+                            != log.getSource().getPartitionCount();
+            IntStream.range(0, log.getSource().getPartitionCount())
+                    .filter(task -> isShared || task == partition.partition())
+                    .forEach(log::findLostResults);
+        }
+        log.waitForResult(
+                "an abort marker in " + partition, log.getWritingLog().writeAbortMarker(partition, hanging.id()));
+    }
+
+    private static void planRepair(DamagedLog log, int task) {
+        var unused = log.findFinalCommit(task, OperatorSession.Repair.NONE);
+        Tear tear = log.isFenced(task)
+                ? log.findTear(task, log.getSource().getOffsets(task).end())
+                : null;
+        if (tear == null) {
+            // The session also fences an owner whose claim the control topic has lost.
+            if (log.isNamedAction()) {
+                log.addStep(
+                        "fence the last writers of task " + task,
+                        () -> new OperatorSession(log, task, OperatorSession.Repair.EXACT).close());
+            }
+            return;
+        }
+        // Without an output's marker, nothing shows whether its results have committed.
+        tear.losses()
+                .forEach(loss -> log.addImpliedLoss(new Loss(
+                        Loss.Kind.UNVERIFIED_RESULTS,
+                        task,
+                        List.of(),
+                        tear.description() + ", and Kafka has deleted " + loss)));
+        if (tear.needsReceipt() && LostCommits.hasLostReceipt(log, task)) {
+            log.addImpliedLoss(new Loss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    task,
+                    List.of(),
+                    tear.description() + ", and the changelog has lost later records, which can include its repair"));
+        }
+        log.addStep(
+                "commit the remaining records of the torn transaction of task " + task,
+                () -> new OperatorSession(log, task, OperatorSession.Repair.ACCEPTED).close());
     }
 }

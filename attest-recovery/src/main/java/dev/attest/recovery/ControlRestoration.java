@@ -38,15 +38,13 @@ final class ControlRestoration {
         if (number >= FeatureLevel.MINIMUM.getNumber()
                 && number < FeatureLevel.LATEST.getNumber()
                 && !log.getControl().isLevelHeld()) {
-            log.applyChange(
+            log.addAppend(
                     "hold the feature level. Run 'attest upgrade release' once all workers have this release",
-                    () -> log.readBack(log.getControlWriter().append(new ControlRecord.LevelHold())));
+                    new ControlRecord.LevelHold());
         }
         if (number > log.getControl().getFeatureLevel().getNumber()) {
             ControlRecord level = new ControlRecord.Level(FeatureLevel.fromNumber(number));
-            log.applyChange(
-                    "restore feature level " + number,
-                    () -> log.readBack(log.getControlWriter().append(level)));
+            log.addAppend("restore feature level " + number, level);
         }
     }
 
@@ -59,7 +57,7 @@ final class ControlRestoration {
         if (definitions.isEmpty() || lastCommits.stream().anyMatch(ControlAttributes::hasStaleDefinitions)) {
             return;
         }
-        log.applyChange("restore " + definitions.size() + " definitions", () -> {
+        log.addStep("restore " + definitions.size() + " definitions", () -> {
             for (int index = 0; index < definitions.size(); index++) {
                 log.readBack(log.getControlWriter()
                         .append(new ControlRecord.Proposal(
@@ -100,7 +98,7 @@ final class ControlRestoration {
         List<UUID> sessionIds = log.getEnvironment().listTransactionalIds().stream()
                 .flatMap(id -> log.getTopics().findSessionId(id).stream())
                 .toList();
-        log.applyChange(
+        log.addStep(
                 "fence " + sessionIds.size() + " session(s)",
                 () -> sessionIds.stream()
                         .map(log.getWritingLog()::fence)

@@ -1,8 +1,17 @@
 package dev.attest.recovery;
 
+import dev.attest.audit.EvidenceReader;
+import dev.attest.audit.HangingTransaction;
+import dev.attest.audit.LostResults;
+import dev.attest.audit.OutputAudit;
+import dev.attest.audit.OutputTopics;
+import dev.attest.audit.TaskHistory;
+import dev.attest.audit.Tear;
+import dev.attest.audit.TearCheck;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlReader;
+import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
@@ -10,16 +19,26 @@ import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
 import dev.attest.control.RecoveryState;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
+import dev.attest.plan.Loss;
+import dev.attest.plan.Plan;
+import dev.attest.plan.RefusalException;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Scheduling;
+import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.StateDirectory;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,16 +48,18 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** An application's log as the recovery actions see it. Every change goes through {@link #applyChange}. */
+/** An application's log as the recovery actions observe it. They only read, and add each change to a plan. */
 public final class DamagedLog implements AutoCloseable {
     private final RecoveryEnvironment environment;
-    private final boolean isDryRun;
+
     private final BlockingScheduling scheduling;
     private final ChangelogSource source;
     private final ControlReader control;
@@ -48,12 +69,20 @@ public final class DamagedLog implements AutoCloseable {
     private final Map<String, UUID> topicIds = new HashMap<>();
     private @Nullable Map<TopicPartition, Long> publishedOffsets;
     private final Map<String, Boolean> deletedTopics = new HashMap<>();
-    private int changeCount;
+    private final Map<Path, StateDirectory> lockedDirectories = new HashMap<>();
+    private final Set<String> printedLines = new HashSet<>();
+    private final SortedMap<Integer, OperatorSession.Repair> unfencedTasks = new TreeMap<>();
+    private final Set<UUID> unfencedSessionIds = new LinkedHashSet<>();
+    private final Set<UUID> fencedSessionIds = new HashSet<>();
+    private Plan.Builder plan = new Plan.Builder();
+    private boolean isNamedAction;
+    private boolean isNextActionDependent;
+    private @Nullable Consumer<DamagedLog> nextAction;
 
-    public DamagedLog(RecoveryEnvironment environment, boolean isDryRun) {
+    DamagedLog(RecoveryEnvironment environment) {
         this.environment = environment;
         scheduling = environment.getScheduling();
-        this.isDryRun = isDryRun;
+
         source = new ChangelogSource(environment.connect(), environment.getApplicationId(), environment::getScheduling);
         Topics internal = Topics.createInternal(environment.getApplicationId());
         if (describeTopics(internal.listAll()).topics().size()
@@ -95,7 +124,7 @@ public final class DamagedLog implements AutoCloseable {
                 topic,
                 name -> Optional.ofNullable(
                                 describeTopics(List.of(name)).topics().get(name))
-                        .orElseThrow(() -> new IllegalStateException("create topic " + name + " first"))
+                        .orElseThrow(() -> new RefusalException("create topic " + name + " first"))
                         .id());
     }
 
@@ -214,7 +243,7 @@ public final class DamagedLog implements AutoCloseable {
         return getRecovery(partition).stateSource().orElse(null);
     }
 
-    /** Does nothing unless the task is halted. Call it within {@link #applyChange}. */
+    /** Does nothing unless the task is halted. Call it within {@link #addStep}. */
     void updateRecovery(int partition, UnaryOperator<RecoveryState> update) {
         var halt = control.getTask(partition).halt();
         RecoveryState next = update.apply(getRecovery(partition));
@@ -253,18 +282,91 @@ public final class DamagedLog implements AutoCloseable {
         return findLastCommit(partition, 0);
     }
 
-    /** As {@link #findLastCommit}, after every transaction of a halted task is decided, an interrupted command's included. */
+    /** As {@link #findLastCommit}, for a commit on which the plan depends. If the task has a claim, a fence and a new plan follow. */
     @Nullable
     CommitHeader findFinalCommit(int partition) {
-        if (control.getTask(partition).claims().isEmpty()) {
-            return findLastCommit(partition, source.getOffsets(partition).end());
+        return findFinalCommit(partition, OperatorSession.Repair.EXACT);
+    }
+
+    @Nullable
+    CommitHeader findFinalCommit(int partition, OperatorSession.Repair repair) {
+        requireReadable(new TopicPartition(topics.getChangelog(), partition));
+        boolean isFenced = isFenced(partition);
+        if (!isFenced && findCause(partition) != null) {
+            unfencedTasks.put(partition, repair);
         }
-        if (isDryRun) {
-            return findLastCommit(partition);
-        }
-        try (OperatorSession session = new OperatorSession(this, partition)) {
-            return session.getLastCommit();
-        }
+        CommitHeader last = findLastCommit(
+                partition, isFenced ? source.getOffsets(partition).end() : 0);
+        // The hash of a commit covers its timeline.
+        addObservation("last commit of task " + partition, last == null ? CommitHash.NONE : last.hash());
+        return last;
+    }
+
+    <T> T runAudit(Function<EvidenceReader, CompletableFuture<T>> audit) {
+        return EvidenceReader.runCheck(source.getLog(), scheduling, audit);
+    }
+
+    /** Runs {@code audit} on the changelog of a task below {@code endOffset}. */
+    <T> T auditHistory(int partition, long endOffset, Function<TaskHistory, CompletableFuture<T>> audit) {
+        return runAudit(reader -> audit.apply(new TaskHistory(
+                reader,
+                new TopicPartition(topics.getChangelog(), partition),
+                source.getIdentity(partition).changelogTopicId(),
+                endOffset)));
+    }
+
+    List<LostResults> findLostResults(int partition) {
+        TopicPartition changelog = new TopicPartition(topics.getChangelog(), partition);
+        long endOffset = waitForResult(
+                "the last stable offset of " + changelog, source.getLog().getStableOffset(changelog));
+        return auditHistory(
+                partition, endOffset, history -> OutputAudit.findLosses(source.getLog(), history, description));
+    }
+
+    @Nullable
+    Tear findTear(int partition, long endOffset) {
+        CommitPoint last = source.findLastCommitPoint(partition, endOffset);
+        return auditHistory(
+                        partition,
+                        endOffset,
+                        history -> TearCheck.findTear(history, last == null ? 0 : last.offset(), OutputTopics.UNKNOWN))
+                .orElse(null);
+    }
+
+    /** Returns the transaction of a session that holds the last stable offset of {@code partition}, if no coordinator will end it. */
+    Optional<HangingTransaction> findHangingTransaction(TopicPartition partition, List<Long> producerIds) {
+        Log log = source.getLog();
+        // The audit would wait for the end of a killed command's transaction, which no fence has aborted yet.
+        boolean isPending = waitForResult(
+                        "the first open transaction of " + partition,
+                        log.getStableOffset(partition).thenCompose(offset -> log.readBatches(partition, offset, 1)))
+                .batches()
+                .stream()
+                .limit(1)
+                .anyMatch(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL
+                        && waitForResult("the transaction coordinators", log.isSessionProducer(batch.producerId()))
+                        && !waitForResult("a transaction coordinator", log.hasWrittenAllMarkers(batch.producerId())));
+        return isPending
+                ? Optional.empty()
+                : runAudit(reader -> HangingTransaction.findAtStableOffset(reader, partition, producerIds));
+    }
+
+    List<Long> listProducerIds(int task) {
+        return control.getProducerIds(task, source.getIdentity(task).changelogTopicId());
+    }
+
+    /** No {@code read_committed} reader passes a hanging transaction. */
+    void requireReadable(TopicPartition partition) {
+        findHangingTransaction(partition, listProducerIds(partition.partition()))
+                .ifPresent(hanging -> {
+                    throw new RefusalException(
+                            partition + " has lost the marker of the transaction at offset " + hanging.startOffset()
+                                    + ". Run 'attest recover apply' or 'attest recover complete-transaction', which ends it");
+                });
+    }
+
+    boolean isFenced(int partition) {
+        return control.getTask(partition).claims().isEmpty();
     }
 
     /** Reads at least up to {@code minimumEnd}. */
@@ -289,28 +391,109 @@ public final class DamagedLog implements AutoCloseable {
     void requireSchema(int partition) {
         String missingSchema = describeMissingSchema(partition);
         if (missingSchema != null) {
-            throw new IllegalStateException("cannot continue task " + partition + ", because " + missingSchema);
+            throw new RefusalException("cannot continue task " + partition + ", because " + missingSchema);
         }
     }
 
-    /** Prints {@code description}, an imperative phrase, and runs {@code change} unless this is a dry run. */
-    void applyChange(String description, Runnable change) {
-        changeCount++;
-        if (!isDryRun) {
-            change.run();
+    /** {@code isNamed} states that the operator has selected {@code action}, which accepts its {@linkplain #addImpliedLoss implied losses}. */
+    Plan createPlan(Consumer<DamagedLog> action, boolean isNamed) {
+        plan = new Plan.Builder();
+        isNamedAction = isNamed;
+        nextAction = null;
+        publishedOffsets = null;
+        unfencedTasks.clear();
+        description.topics().forEach((name, topic) -> addObservation("ID of " + name, topic.id()));
+        try {
+            action.accept(this);
+        } catch (RefusalException e) {
+            plan = new Plan.Builder();
+            plan.addRefusal(String.valueOf(e.getMessage()));
         }
-        printLine((isDryRun ? "Would " : "Done: ") + description);
+        return plan.build();
     }
 
+    /** Fences the claims on the tasks of the last plan, and returns whether there was one. */
+    boolean fenceTasks() {
+        unfencedTasks.forEach((partition, repair) -> new OperatorSession(this, partition, repair).close());
+        List<CompletableFuture<Void>> fences = unfencedSessionIds.stream()
+                .filter(fencedSessionIds::add)
+                .map(id -> getWritingLog().fence(id))
+                .toList();
+        fences.forEach(fence -> waitForResult("the fence of a session", fence));
+        return !unfencedTasks.isEmpty() || !fences.isEmpty();
+    }
+
+    /** Like the fence of {@link #findFinalCommit}, but without the barrier, which a hanging transaction would block. */
+    void requireFencedSessions(int partition) {
+        control.getTask(partition)
+                .claims()
+                .forEach(claim -> unfencedSessionIds.add(claim.value().sessionId()));
+    }
+
+    boolean isNamedAction() {
+        return isNamedAction;
+    }
+
+    void addObservation(String name, Object value) {
+        plan.addObservation(name, value);
+    }
+
+    /** {@code description} is an imperative phrase. */
+    void addStep(String description, Runnable change) {
+        plan.addStep(description, change);
+    }
+
+    /** Adds a step that appends {@code record} to the control topic. */
+    void addAppend(String description, ControlRecord record) {
+        addStep(description, () -> readBack(getControlWriter().append(record)));
+    }
+
+    void addLoss(Loss loss, boolean isAccepted) {
+        plan.addLoss(loss, isAccepted);
+    }
+
+    /** Adds a loss that no evidence bounds. */
+    void addLoss(Loss.Kind kind, int partition, boolean isAccepted, String description) {
+        addLoss(new Loss(kind, partition, List.of(), description), isAccepted);
+    }
+
+    /** Adds a loss that is the documented purpose of an action, so that naming that action accepts it. */
+    void addImpliedLoss(Loss loss) {
+        addLoss(loss, isNamedAction);
+    }
+
+    /** Makes the command fail after the steps of the plan. */
+    void addRefusal(String reason) {
+        plan.addRefusal(reason);
+    }
+
+    /** Continues with {@code action} after the steps of this plan, or after a dry run of them. */
+    void setNextAction(Consumer<DamagedLog> action) {
+        nextAction = action;
+        isNextActionDependent = false;
+    }
+
+    /** Like {@link #setNextAction}, for an action that has no plan until those steps have run. */
+    void setDependentAction(Consumer<DamagedLog> action) {
+        nextAction = action;
+        isNextActionDependent = true;
+    }
+
+    @Nullable
+    Consumer<DamagedLog> getNextAction(boolean isDryRun) {
+        return isDryRun && isNextActionDependent ? null : nextAction;
+    }
+
+    /** Holds the lock until {@link #close}, so that no worker changes the copies between a plan and its steps. */
+    StateDirectory lockDirectory(Path path) {
+        return lockedDirectories.computeIfAbsent(path, environment::lockDirectory);
+    }
+
+    /** Prints {@code line} once, even if the plan is created again. */
     void printLine(String line) {
-        environment.printLine(line);
-    }
-
-    public void printSummary() {
-        printLine(
-                changeCount == 0
-                        ? "Nothing to do."
-                        : changeCount + (isDryRun ? " change(s) planned; none made." : " change(s) made."));
+        if (printedLines.add(line)) {
+            environment.printLine(line);
+        }
     }
 
     static String formatPositions(InputProgress progress) {
@@ -321,6 +504,7 @@ public final class DamagedLog implements AutoCloseable {
 
     @Override
     public void close() {
+        lockedDirectories.values().forEach(StateDirectory::close);
         control.close();
         source.close();
         if (writingLog != null) {

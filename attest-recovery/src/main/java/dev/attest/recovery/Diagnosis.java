@@ -5,16 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Prints what is halted, and the actions that apply. */
+/** Prints what is halted. */
 public final class Diagnosis {
-    private static final String OPTIONS = """
-
-        Options (each takes --dry-run; docs/runbook.md says how to choose):
-          set-aside --state-directory D   trust the log: move a stopped worker's contradicting copies away
-          reseed --state-directory D      trust the disk: write a stopped worker's copies to the changelog
-          move-input                      accept lost input: move positions to the first unread record that remains
-          complete-transaction            accept lost results: commit what remains of a torn transaction
-          resume                          clear the halts, after one of the above or after restoring the log""";
 
     private Diagnosis() {}
 
@@ -22,13 +14,7 @@ public final class Diagnosis {
     public static boolean printFindings(DamagedLog log) {
         List<String> changes = Repin.listLogChanges(log);
         changes.forEach(change -> log.printLine("Every task: " + change));
-        if (!changes.isEmpty()) {
-            log.printLine(
-                    Repin.findRefusal(log)
-                            .map(refusal -> "No action applies: " + refusal + ".")
-                            .orElse(
-                                    "Option: create any missing topic, stop every worker, and run 'attest recover repin --dry-run'."));
-        }
+
         List<Integer> halted = log.selectHalted(List.of());
         for (int partition : halted) {
             log.printLine("Task " + partition + ": "
@@ -45,9 +31,7 @@ public final class Diagnosis {
                 log.printLine("  The task has once committed the later input positions " + published + ".");
             }
         }
-        if (!halted.isEmpty()) {
-            log.printLine(OPTIONS);
-        } else if (changes.isEmpty()) {
+        if (halted.isEmpty() && changes.isEmpty()) {
             log.printLine("No halt is published, and the topics match the identity records.");
             log.printLine("A disk or a processor can still halt one copy: 'attest status' shows those halts.");
         }

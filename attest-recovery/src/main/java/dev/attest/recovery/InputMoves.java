@@ -3,6 +3,7 @@ package dev.attest.recovery;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.log.InputGaps;
+import dev.attest.plan.RefusalException;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.Objects;
@@ -40,12 +41,11 @@ final class InputMoves {
             ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, topic);
             boolean isVerified = expectation == null || expectation.describeDifference() == null;
             if (!policy.mayRepeat() && (!handover.isFinal() || offset < handover.endOffset() || !isVerified)) {
-                throw new IllegalStateException(
-                        "task " + input.partition() + " has not finished replaying the former topic "
-                                + topic + ": it is at offset " + offset + ", and results exist up to offset "
-                                + handover.endOffset()
-                                + " or beyond. Run 'move-input --keep-offsets' if the offsets are unchanged. Otherwise reset the"
-                                + " application and repeat the cut-over, or pass --repeat-results");
+                throw new RefusalException("task " + input.partition() + " has not finished replaying the former topic "
+                        + topic + ": it is at offset " + offset + ", and results exist up to offset "
+                        + handover.endOffset()
+                        + " or beyond. Run 'move-input --keep-offsets' if the offsets are unchanged. Otherwise reset the"
+                        + " application and repeat the cut-over, or pass --repeat-results");
             }
             moved = ReplayExpectation.replaceAttribute(moved, topic, null);
             return InputGaps.limitGaps(HandoverState.NONE.replaceAttribute(moved, topic), topic, 0);

@@ -51,13 +51,14 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
                 "the output has results for input that the changelog lacks. Reseed the task from each disk, then resume it";
         for (int partition = 0; partition < progressByTask.size(); partition++) {
             if (!progressByTask.get(partition).equals(InputProgress.INITIAL)) {
-                ControlRecord halt = Objects.requireNonNullElse(
-                                log.getControl().getTask(partition).halt(),
-                                new ControlRecord.Halt(partition, reason, new HaltCause.LostCommits()))
-                        .withNotes(Set.of(HaltNote.DIVERGED));
-                log.applyChange(
-                        "halt task " + partition + ": " + reason,
-                        () -> log.readBack(log.getControlWriter().append(halt)));
+                int task = partition;
+                log.addStep(
+                        "halt task " + task + ": " + reason,
+                        () -> log.readBack(log.getControlWriter()
+                                .append(Objects.requireNonNullElse(
+                                                log.getControl().getTask(task).halt(),
+                                                new ControlRecord.Halt(task, reason, new HaltCause.LostCommits()))
+                                        .withNotes(Set.of(HaltNote.DIVERGED)))));
             }
         }
     }

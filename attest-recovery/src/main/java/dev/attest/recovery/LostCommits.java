@@ -13,6 +13,7 @@ import dev.attest.control.PublishedCommit;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.WriteReceipt;
+import dev.attest.plan.Loss;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
@@ -118,20 +119,29 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
         return inOutput != null ? inOutput : inGroup;
     }
 
-    /**
-     * Records that no present evidence counts against the last commit of the halted and fenced task {@code partition}.
-     *
-     * @throws IllegalStateException if an output has results of a later commit, unless {@code policy} overrides that
-     */
-    static void supersedeEvidence(DamagedLog log, int partition, ResultPolicy policy) {
-        String laterResult = policy.mayRepeat() || policy.isMatchConfirmed()
+    /** Adds a loss if an output has results of a later commit than the last one. */
+    static void checkLaterResults(DamagedLog log, int partition, ResultPolicy policy) {
+        String laterResult = policy.isMatchConfirmed()
                 ? null
-                : findEvidence(log.getSource(), log.getControl(), log.getDescription(), partition, /* isFenced= */ true)
+                : findEvidence(
+                                log.getSource(),
+                                log.getControl(),
+                                log.getDescription(),
+                                partition,
+                                log.isFenced(partition))
                         .inOutput();
         if (laterResult != null) {
-            throw new IllegalStateException("task " + partition + " would repeat results, because " + laterResult
-                    + ". Follow 'Lost commits' in docs/runbook.md, or pass --repeat-results");
+            log.addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
+                    "it would repeat results, because " + laterResult
+                            + ". Reseed from a disk that has those commits, or pass --repeat-results");
         }
+    }
+
+    /** Records that no present evidence counts against the last commit of the halted and fenced task {@code partition}. */
+    static void supersedeEvidence(DamagedLog log, int partition) {
         List<TopicPartition> candidates = log.getTopics().listAll().stream()
                 .map(topic -> new TopicPartition(topic, partition))
                 .toList();

@@ -3,6 +3,7 @@ package dev.attest.recovery;
 import dev.attest.control.HaltCause;
 import dev.attest.execution.TableFreshness;
 import dev.attest.log.InputGaps;
+import dev.attest.plan.Loss;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
@@ -70,13 +71,50 @@ public final class MoveInput {
             plan.commitPlan();
         }
         if (!unknown.isEmpty()) {
-            throw new IllegalStateException("Kafka cannot tell which records of " + String.join(", ", unknown)
+            log.addRefusal("Kafka cannot tell which records of " + String.join(", ", unknown)
                     + " were processed. Give the first unprocessed offset with --partition, --topic and --offset");
         }
     }
 
+    /** Moves the positions that an input no longer has. The resume moves those of a recreated input. */
+    static void moveLostPositions(DamagedLog log, List<Integer> partitions, ResultPolicy policy) {
+        movePositions(
+                log,
+                partitions.stream()
+                        .filter(partition -> hasLostPosition(log, partition))
+                        .toList(),
+                Map.of(),
+                /* keepsOffsets= */ false,
+                policy);
+    }
+
+    private static boolean hasLostPosition(DamagedLog log, int partition) {
+        CommitHeader last = log.findFinalCommit(partition);
+        LostImports imports = LostImports.forTask(log, partition);
+        return last != null
+                && (log.findCause(partition) instanceof HaltCause.InputGap
+                        || FormerPositions.getProgress(log, partition, last).positions().entrySet().stream()
+                                .anyMatch(entry -> {
+                                    TopicPartition input = new TopicPartition(entry.getKey(), partition);
+                                    InputPosition position = entry.getValue();
+                                    if (FormerPositions.isFormer(position)
+                                            || position.offset() < 0
+                                            || log.isRemoved(input.topic())) {
+                                        return false;
+                                    }
+                                    InputPosition unread = InputProbe.findFirstUnread(log, input, position);
+                                    // The resume keeps the imports that only the state has.
+                                    boolean isLostImport = imports != null
+                                            && imports.partition().equals(input)
+                                            && unread != null
+                                            && unread.offset() < position.offset();
+                                    return !position.equals(unread) && !isLostImport;
+                                }));
+    }
+
     /** Compaction has removed versions of the rows of {@code table} that another input's unprocessed records can need. */
-    private static void checkNoBacklog(DamagedLog log, InputProgress progress, TopicPartition table) {
+    private static void checkNoBacklog(
+            DamagedLog log, InputProgress progress, TopicPartition table, ResultPolicy policy) {
         var definition = Objects.requireNonNull(log.getControl().getAgreement(), "the control topic has no definition")
                 .getDefinition();
         definition.topics().keySet().stream().filter(definition::isInput).forEach(topic -> {
@@ -86,8 +124,12 @@ public final class MoveInput {
             boolean isTable =
                     input.equals(table) || progress.attributes().containsKey(TableFreshness.ATTRIBUTE_PREFIX + topic);
             if (!isTable && InputProbe.getOffsets(log, input).end() > offset) {
-                throw new IllegalStateException("the unprocessed records of " + input + " can need rows of " + table
-                        + " that compaction has removed. Pass --skip-results to process them without those rows");
+                log.addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        table.partition(),
+                        policy.maySkip(),
+                        "the unprocessed records of " + input + " can need rows of " + table
+                                + " that compaction has removed. Pass --skip-results to process them without those rows");
             }
         });
     }
@@ -99,20 +141,29 @@ public final class MoveInput {
             HaltCause.InputGap.Kind kind,
             PositionPlan plan,
             ResultPolicy policy) {
-        if (!policy.maySkip()) {
-            switch (kind) {
-                case CUSTOM_TABLE ->
-                    throw new IllegalStateException(
-                            "the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
-                case INCOMPLETE_TABLE ->
-                    throw new IllegalStateException("task " + input.partition() + " stays halted: "
-                            + Objects.requireNonNull(log.getControl()
-                                            .getTask(input.partition())
-                                            .halt())
-                                    .reason());
-                case MATERIALIZED_TABLE -> checkNoBacklog(log, plan.getProgress(), input);
-                case STREAM -> {}
-            }
+        int task = input.partition();
+        switch (kind) {
+            case CUSTOM_TABLE ->
+                log.addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        task,
+                        policy.maySkip(),
+                        "the table of " + input + " can have deleted rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
+            case INCOMPLETE_TABLE ->
+                log.addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        task,
+                        policy.maySkip(),
+                        Objects.requireNonNull(log.getControl().getTask(task).halt())
+                                .reason());
+            case MATERIALIZED_TABLE -> checkNoBacklog(log, plan.getProgress(), input, policy);
+            case STREAM ->
+                log.addImpliedLoss(new Loss(
+                        Loss.Kind.MISSING_RESULTS,
+                        task,
+                        List.of(),
+                        "compaction has removed unread records of " + input + " from offset "
+                                + FormerPositions.getOffset(plan.getProgress(), input.topic()) + " on"));
         }
         if (kind == HaltCause.InputGap.Kind.MATERIALIZED_TABLE || kind == HaltCause.InputGap.Kind.INCOMPLETE_TABLE) {
             plan.setIncompleteTableAccepted(input.topic(), policy.maySkip());
@@ -151,11 +202,15 @@ public final class MoveInput {
         }
     }
 
+    static boolean differsFromCommit(InputProgress progress, CommitHeader last) {
+        return !progress.attributes().equals(last.progress().attributes())
+                || !progress.positions().equals(last.progress().positions());
+    }
+
     /** Commits {@code progress} as the child of {@code last}, unless their positions and attributes are equal. {@code preparation} precedes the commit. */
     static void commitProgress(
             DamagedLog log, int partition, CommitHeader last, InputProgress progress, Runnable preparation) {
-        if (progress.attributes().equals(last.progress().attributes())
-                && progress.positions().equals(last.progress().positions())) {
+        if (!differsFromCommit(progress, last)) {
             return;
         }
         log.requireSchema(partition);
@@ -168,7 +223,7 @@ public final class MoveInput {
                 .map(topic -> ", and replay " + topic + " without results up to offset "
                         + InputMoves.getHandover(progress, topic).endOffset())
                 .collect(Collectors.joining());
-        log.applyChange(
+        log.addStep(
                 "move the input of task " + partition + " from " + DamagedLog.formatPositions(last.progress()) + " to "
                         + DamagedLog.formatPositions(progress)
                         + replays + (acceptsGaps ? ", and skip the records that compaction has removed" : ""),
@@ -177,7 +232,8 @@ public final class MoveInput {
                     removeUnboundDecision(log, partition, last.progress(), progress);
                     try (OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);
-                        session.commit(List.of(session.createChain(last).createProgressCommit(progress)));
+                        session.commit(List.of(
+                                session.createChain(last).createProgressCommit(session.addTimeline(progress, last))));
                     }
                 });
     }

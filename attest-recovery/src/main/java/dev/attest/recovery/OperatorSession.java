@@ -1,11 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.audit.AuditedEpochs;
-import dev.attest.audit.EvidenceReader;
-import dev.attest.audit.OutputTopics;
-import dev.attest.audit.TaskHistory;
 import dev.attest.audit.Tear;
-import dev.attest.audit.TearCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.RecentWriters;
@@ -37,6 +33,8 @@ import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,12 +59,27 @@ final class OperatorSession implements AutoCloseable {
     private final PassedBarrier barrier;
     private final CommitChain chain;
 
-    OperatorSession(DamagedLog log, int partition) {
-        this(log, partition, /* acceptsLoss= */ false);
+    private boolean hasRepaired;
+
+    /** What a session does with a torn transaction. */
+    enum Repair {
+        NONE,
+        EXACT,
+        /** The repair may omit the records that Kafka has deleted, or repeat a lost repair. */
+        ACCEPTED
     }
 
-    /** With {@code acceptsLoss}, the repair of a torn transaction may omit the records that Kafka has deleted, or repeat a lost repair. */
-    OperatorSession(DamagedLog log, int partition, boolean acceptsLoss) {
+    /** Opens the session for a step, whose plan a repair would outdate. */
+    OperatorSession(DamagedLog log, int partition) {
+        this(log, partition, Repair.EXACT);
+        if (hasRepaired) {
+            close();
+            throw new IllegalStateException("the action was planned before the repair of a torn transaction of task "
+                    + partition + "; run the command again");
+        }
+    }
+
+    OperatorSession(DamagedLog log, int partition, Repair repair) {
         this.log = log;
         changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
         Log writingLog = log.getWritingLog();
@@ -81,14 +94,13 @@ final class OperatorSession implements AutoCloseable {
                 new OwnershipContext(view.operator(), view, log.getControlWriter(), new Fencer(writingLog));
         claim = new SessionClaim(view.createPlacement(partition), session, createId(), context, log.getScheduling());
         try {
-            barrier = passBarrierAfterRepair(acceptsLoss);
+            barrier = repair == Repair.NONE ? passBarrier() : passBarrierAfterRepair(repair == Repair.ACCEPTED);
             chain = new CommitChain(
                     log.findLastCommit(partition, barrier.getOffset() + 1),
                     barrier.getOffset(),
                     session.getId(),
                     barrier.getClaim().getClaimOffset(),
-                    FormatVersion.forFeatureLevel(
-                            log.getControl().getFeatureLevel().getNumber()));
+                    FormatVersion.V2);
         } catch (RuntimeException | Error e) {
             close();
             throw e;
@@ -102,20 +114,7 @@ final class OperatorSession implements AutoCloseable {
     private PassedBarrier passBarrierAfterRepair(boolean acceptsLoss) {
         PassedBarrier passed = passBarrier();
         int partition = changelog.partition();
-        CommittedRecord last = log.getSource()
-                .findLastCommit(partition, passed.getOffset() + 1, ChangelogSource.UnreadableRecords.SKIP);
-        Tear tear = EvidenceReader.runCheck(
-                        log.getSource().getLog(),
-                        log.getSource().getScheduling(),
-                        reader -> TearCheck.findTear(
-                                new TaskHistory(
-                                        reader,
-                                        changelog,
-                                        log.getSource().getIdentity(partition).changelogTopicId(),
-                                        passed.getOffset()),
-                                last == null ? 0 : last.offset(),
-                                OutputTopics.UNKNOWN))
-                .orElse(null);
+        Tear tear = log.findTear(partition, passed.getOffset());
         if (tear == null) {
             return passed;
         }
@@ -135,10 +134,7 @@ final class OperatorSession implements AutoCloseable {
                 + (tear.losses().isEmpty()
                         ? "."
                         : ", but Kafka has deleted " + String.join(", and ", tear.losses()) + "."));
-        if (!acceptsLoss) {
-            throw new IllegalStateException("the action was planned before the repair of a torn transaction of task "
-                    + partition + "; run the command again");
-        }
+        hasRepaired = true;
         return passBarrier();
     }
 
@@ -243,6 +239,14 @@ final class OperatorSession implements AutoCloseable {
     CommitChain createChain(CommitHeader source) {
         return new CommitChain(
                 chain.parent(), chain.nextOffset(), chain.sessionId(), source.claimOffset(), chain.minVersion());
+    }
+
+    /** Returns {@code progress} with the timeline of this session's commits, which continue the state at {@code source}. */
+    InputProgress addTimeline(InputProgress progress, CommitHeader source) {
+        return log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
+                        || progress.findField(Timeline.FIELD) != null
+                ? progress.withField(Timeline.FIELD, barrier.startTimeline(source))
+                : progress;
     }
 
     /** Checks that the commit on which the action was planned, without a barrier, is the last one. */

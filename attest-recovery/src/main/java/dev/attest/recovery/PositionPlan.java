@@ -1,16 +1,21 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
+import dev.attest.control.InputRange;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.TableLoad;
 import dev.attest.log.InputGaps;
 import dev.attest.log.OffsetRange;
+import dev.attest.plan.Loss;
+import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans where a halted task continues, so that its state and its results cover the same input. Input that has results but is
  * not in the state is replayed without results, which the task {@linkplain ReplayExpectation compares}. State that is ahead of the results is {@linkplain Rewind rewound}. If neither
- * is possible, a method throws {@link IllegalStateException} unless the {@link ResultPolicy} accepts the outcome.
+ * is possible, the plan has a {@link Loss}.
  */
 final class PositionPlan {
     private final DamagedLog log;
@@ -109,25 +114,41 @@ final class PositionPlan {
 
     /** Offset 0 is marked as former even if the topic ID is only unknown, so the log start can have passed unread records. */
     private void requireRetainedStart(TopicPartition input, InputPosition position) {
-        if (FormerPositions.getOriginalOffset(position) == 0 && !policy.maySkip() && !policy.mayRepeat()) {
-            long startOffset = InputProbe.getOffsets(log, input).start();
-            requireAcceptance(
-                    startOffset == 0,
+        long offset = FormerPositions.getOriginalOffset(position);
+        long startOffset = InputProbe.getOffsets(log, input).start();
+        if (offset == 0 && startOffset > 0) {
+            addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    input,
+                    0,
+                    startOffset,
+                    policy.maySkip() || policy.mayRepeat(),
                     "its state has read no record of " + input + ", and Kafka has deleted those before offset "
                             + startOffset + ". Pass --skip-results to continue without them");
+        } else {
+            log.addImpliedLoss(new Loss(
+                    Loss.Kind.MISSING_RESULTS,
+                    partition,
+                    List.of(),
+                    input + " was recreated, so any records of the former topic from offset " + offset + " on are lost"
+                            + (startOffset == 0 ? "" : ", and those of the current one before offset " + startOffset)));
         }
     }
 
     /** A state from before the recreation of the import topic has none of its rows, and no result shows that. */
     private void requireRetainedImports(TopicPartition input) {
-        LostImports imports = policy.mayRepeat() || policy.maySkip() ? null : LostImports.forTask(log, partition);
+        LostImports imports = LostImports.forTask(log, partition);
         Long offset = imports != null && imports.partition().equals(input)
                 ? log.findPublishedOffsetAfterDeletion(input)
                 : null;
         if (offset != null) {
-            throw createRefusal("it had processed the recreated " + input + " up to offset " + offset
-                    + ", and Kafka has deleted records before that offset. Reseed from a disk that has those imports,"
-                    + " or pass --repeat-results and import the rows again");
+            log.addLoss(
+                    Loss.Kind.MISSING_IMPORTS,
+                    partition,
+                    policy.mayRepeat() || policy.maySkip(),
+                    "it had processed the recreated " + input + " up to offset " + offset
+                            + ", and Kafka has deleted records before that offset. Reseed from a disk that has those imports,"
+                            + " or pass --repeat-results and import the rows again");
         }
     }
 
@@ -143,6 +164,19 @@ final class PositionPlan {
 
     void setIncompleteTableAccepted(String topic, boolean isAccepted) {
         progress = TableLoad.setAccepted(progress, topic, isAccepted);
+    }
+
+    /** If the task has halted because an output has lost results, returns to the state before them or accepts their loss. */
+    void resolveLostResults() {
+        if (log.findCause(partition) instanceof HaltCause.LostResults cause) {
+            // A repeated command finds the rewind complete.
+            if (!log.getRecovery(partition).reseedStart().equals(Optional.of(last.rebuildStart()))) {
+                rewind = new ResultRewrite(log, partition, cause, progress).planRewind(policy);
+                progress = rewind == null ? progress : rewind.getProgress();
+                // The results that remain after the lost ones must not be replayed.
+                isMoved |= rewind != null;
+            }
+        }
     }
 
     /** Compares the results with the state, unless a move has done so. */
@@ -161,17 +195,25 @@ final class PositionPlan {
         }
         // The results can name the offsets of a former topic, so a repeated command must not compare them.
         isMoved |= !isUncertain;
-        if (policy.mayRepeat()) {
-            progress = ReplayExpectation.replaceAttribute(progress, topic, null);
+        TopicPartition input = new TopicPartition(topic, partition);
+        rewind = policy.mayRepeat() ? null : Rewind.findReplayStart(log, input, progress);
+        if (rewind != null) {
+            progress = rewind.getProgress();
             return;
         }
-        rewind = Rewind.findReplayStart(log, new TopicPartition(topic, partition), progress);
-        if (rewind == null) {
-            throw createRefusal("its replay of " + topic + " " + ReplayExpectation.HALT_PHRASE
-                    + ", and Kafka no longer has the records to repeat it. Reseed from a newer disk, or pass"
-                    + " --repeat-results to accept the replayed state");
-        }
-        progress = rewind.getProgress();
+        ReplayExpectation failed = Objects.requireNonNull(ReplayExpectation.fromProgress(progress, topic));
+        addLoss(
+                Loss.Kind.INCOMPLETE_STATE,
+                input,
+                failed.startOffset(),
+                failed.endOffset(),
+                policy.mayRepeat(),
+                "its replay of " + topic + " " + ReplayExpectation.HALT_PHRASE
+                        + (policy.mayRepeat()
+                                ? ""
+                                : ", and Kafka no longer has the records to repeat it. Reseed from a newer disk, or pass"
+                                        + " --repeat-results to accept the replayed state"));
+        progress = ReplayExpectation.replaceAttribute(progress, topic, null);
     }
 
     /**
@@ -183,10 +225,14 @@ final class PositionPlan {
         if (imports == null) {
             return;
         }
-        String loss = policy.mayRepeat() ? null : imports.describeLoss(progress);
+        String loss = imports.describeLoss(progress);
         if (loss != null) {
-            throw createRefusal(loss + ". Reseed from a disk that has those imports, or pass --repeat-results and"
-                    + " import the rows again");
+            log.addLoss(
+                    Loss.Kind.MISSING_IMPORTS,
+                    partition,
+                    policy.mayRepeat(),
+                    loss + ". Reseed from a disk that has those imports, or pass --repeat-results and"
+                            + " import the rows again");
         }
         InputPosition position = imports.findLostPosition(progress, true);
         InputPosition unread = position == null ? null : InputProbe.findFirstUnread(log, imports.partition(), position);
@@ -197,7 +243,7 @@ final class PositionPlan {
 
     /** Follows every move, since it needs the final position in the import topic. */
     void orderImports() {
-        if (canVerifyReplay() && (isUncertain || ReplayExpectation.isPending(progress))) {
+        if (isUncertain || ReplayExpectation.isPending(progress)) {
             progress = ReplayPlanner.orderImports(log, partition, progress, policy);
         }
     }
@@ -205,7 +251,7 @@ final class PositionPlan {
     private @Nullable TaskResults findResults() {
         TaskResults task = TaskResults.findResults(log, partition, progress);
         if (task == null && hasDiverged && !wasMoved) {
-            requireAcceptance(
+            addUnverifiedResults(
                     policy.hasPositionStatement(),
                     "its results can end at another position than its state, " + DamagedLog.formatPositions(progress)
                             + ", and the output does not tell. Compare them, and pass --results-match if they agree. Otherwise pass"
@@ -239,13 +285,32 @@ final class PositionPlan {
         if (unread == null) {
             return;
         }
+        long position = FormerPositions.getOffset(progress, input.topic());
+        if (unread.offset() > position) {
+            log.addImpliedLoss(new Loss(
+                    Loss.Kind.MISSING_RESULTS,
+                    partition,
+                    List.of(new InputRange(input.topic(), input.partition(), position, unread.offset())),
+                    "Kafka has deleted that input before the task read it"));
+        }
         String finding =
                 "its first unread record in " + input.topic() + " is at offset " + unread.offset() + ", not " + offset;
         if (SummaryReader.hasRecords(log, input, offset, unread.offset())) {
-            requireAcceptance(
-                    policy.mayRepeat(), finding + ". Pass --repeat-results to process the records in between again");
+            addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    input,
+                    offset,
+                    unread.offset(),
+                    policy.mayRepeat(),
+                    finding + ". Pass --repeat-results to process the records in between again");
         } else if (SummaryReader.hasRecords(log, input, unread.offset(), offset)) {
-            requireAcceptance(policy.maySkip(), finding + ". Pass --skip-results to leave out the records in between");
+            addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    input,
+                    unread.offset(),
+                    offset,
+                    policy.maySkip(),
+                    finding + ". Pass --skip-results to leave out the records in between");
         }
     }
 
@@ -256,11 +321,13 @@ final class PositionPlan {
             return;
         }
         if (InputMoves.getHandover(progress, topic).equals(HandoverState.HELD)) {
-            requireAcceptance(
-                    task.getEndOffset() == 0 || policy.mayRepeat() || policy.isMatchConfirmed(),
-                    "its state precedes the cut-over, but a lost commit can have taken over " + topic
-                            + ". Reseed from a newer disk. Pass --results-match if only the old system has written results, or"
-                            + " --repeat-results");
+            if (task.getEndOffset() > 0) {
+                addUnverifiedResults(
+                        policy.mayRepeat(),
+                        "its state precedes the cut-over, but a lost commit can have taken over " + topic
+                                + ". Reseed from a newer disk. Pass --results-match if only the old system has written results, or"
+                                + " --repeat-results");
+            }
             return;
         }
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
@@ -268,35 +335,21 @@ final class PositionPlan {
             requirePositionStatement(task, handoverEnd);
             return;
         }
-        requireAcceptance(
-                task.getEndOffset() == 0
-                        || policy.maySkip()
-                        || policy.isMatchConfirmed()
-                        || !SummaryReader.hasRecords(log, task.input(), task.getEndOffset(), handoverEnd),
-                describeHandoverGap(task, handoverEnd)
-                        + ". Pass --results-match if the old system has written them, or --skip-results to continue without them");
+        if (task.getEndOffset() > 0
+                && !policy.isMatchConfirmed()
+                && SummaryReader.hasRecords(log, task.input(), task.getEndOffset(), handoverEnd)) {
+            addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    task.input(),
+                    task.getEndOffset(),
+                    handoverEnd,
+                    policy.maySkip(),
+                    describeHandoverGap(task, handoverEnd)
+                            + ". Pass --results-match if the old system has written them, or --skip-results to continue without them");
+        }
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
-        if (!policy.maySkip() && task.lacksResults(log, progress)) {
-            requireAcceptance(
-                    task.hasOffsetOfLastResult(),
-                    "its last result belongs to an earlier history of " + topic
-                            + ", so later results can be missing. Pass --skip-results to continue without them");
-            long offset = planRewind(
-                    task,
-                    findRewind(task, resultsEnd),
-                    resultsEnd,
-                    ". Pass --skip-results to continue without the missing results");
-            requireAcceptance(
-                    offset >= task.inputs().getStartOffset(),
-                    "results are missing from offset " + resultsEnd + " of " + topic + ", which no longer has offset "
-                            + offset + " to compute them. Pass --skip-results to continue without them");
-            setPosition(topic, offset);
-            // The earlier state can be inside a replay, which the task then repeats.
-            progress = ReplayExpectation.replaceAttribute(
-                    progress,
-                    topic,
-                    ReplayExpectation.fromProgress(
-                            Objects.requireNonNull(rewind).getProgress(), topic));
+        if (task.lacksResults(log, progress)) {
+            planMissingResults(task, resultsEnd);
         }
         long offset = FormerPositions.getOffset(progress, topic);
         long startOffset = Math.max(offset, handoverEnd);
@@ -307,12 +360,47 @@ final class PositionPlan {
         }
     }
 
+    /** Rewinds a state that is ahead of {@code resultsEnd}, or else adds the loss of the results in between. */
+    private void planMissingResults(TaskResults task, long resultsEnd) {
+        String topic = task.input().topic();
+        Rewind found = policy.maySkip() ? null : findRewind(task, resultsEnd);
+        String obstacle;
+        if (policy.maySkip()) {
+            obstacle = "its state is ahead of its results";
+        } else if (!task.hasOffsetOfLastResult()) {
+            obstacle =
+                    "its last result belongs to an earlier history of " + topic + ", so later results can be missing";
+        } else if (found != null
+                && FormerPositions.getOffset(found.getProgress(), topic)
+                        < task.inputs().getStartOffset()) {
+            obstacle =
+                    "results are missing from offset " + resultsEnd + " of " + topic + ", which no longer has offset "
+                            + FormerPositions.getOffset(found.getProgress(), topic) + " to compute them";
+        } else {
+            obstacle = describeRewindObstacle(task, found, resultsEnd);
+        }
+        if (obstacle != null || found == null) {
+            addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    task.input(),
+                    resultsEnd,
+                    FormerPositions.getOffset(progress, topic),
+                    policy.maySkip(),
+                    obstacle + ". Pass --skip-results to continue without the missing results");
+            return;
+        }
+        setPosition(topic, planRewind(task, found));
+        // The earlier state can be inside a replay, which the task then repeats.
+        progress = ReplayExpectation.replaceAttribute(
+                progress, topic, ReplayExpectation.fromProgress(found.getProgress(), topic));
+    }
+
     /** A foreign last result above the position can also be that of a lost payment, which the state lacks. */
     private void requirePositionStatement(TaskResults task, long handoverEnd) {
         String topic = task.input().topic();
         long offset = Math.max(handoverEnd, FormerPositions.getOffset(progress, topic));
-        requireAcceptance(
-                policy.isMatchConfirmed() || policy.mayRepeat() || (policy.maySkip() && task.getEndOffset() <= offset),
+        addUnverifiedResults(
+                policy.mayRepeat() || (policy.maySkip() && task.getEndOffset() <= offset),
                 "the input cannot reproduce the last result in " + task.output() + ", which names offset "
                         + (task.getEndOffset() - 1) + ": it belongs to another application or to an earlier history of "
                         + topic
@@ -331,23 +419,38 @@ final class PositionPlan {
         String remedy = ". Reseed from a newer disk, or pass --repeat-results to continue with a state that can lack"
                 + " records with results";
         int resultCount = recreated.getResultCount();
-        if (!policy.mayRepeat() && !policy.isMatchConfirmed()) {
+        if (!policy.isMatchConfirmed()) {
             String restart = recreated.describeOffsetRestart(log, last);
             if (restart != null) {
-                throw createRefusal(
+                log.addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        partition,
+                        policy.mayRepeat(),
                         state + ", and " + restart + remedy + ". Pass --results-match if the state has them");
+            } else if (resultCount > 0 && !recreated.hasStateBoundary()) {
+                log.addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        partition,
+                        policy.mayRepeat(),
+                        state + ", and the output retains no result before those of the current " + topic + remedy
+                                + ". Pass --results-match if the state has every result of the former topic");
             }
-            requireAcceptance(
-                    resultCount == 0 || recreated.hasStateBoundary(),
-                    state + ", and the output retains no result before those of the current " + topic + remedy
-                            + ". Pass --results-match if the state has every result of the former topic");
         }
         if (resultCount == 0) {
             return false;
         }
         OffsetRange range = recreated.findReplayRange(target.offset());
         if (range == null) {
-            requireAcceptance(
+            addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    task.input(),
+                    target.offset(),
+                    task.getEndOffset(),
+                    policy.mayRepeat(),
+                    "the task processes that input again");
+            log.addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    partition,
                     policy.mayRepeat(),
                     state + ", and its results at offset " + task.getEndOffset() + " of the current " + topic
                             + ", but the input cannot reproduce the results in between" + remedy);
@@ -360,9 +463,7 @@ final class PositionPlan {
     }
 
     private void recordFormerResult(@Nullable RecordSummary lastResult, long endOffset) {
-        if (hasAttributes()) {
-            progress = FormerResults.recordLastResult(progress, lastResult, endOffset);
-        }
+        progress = FormerResults.recordLastResult(progress, lastResult, endOffset);
     }
 
     private void moveToOtherTopic(TaskResults task, InputPosition position, InputPosition target) {
@@ -376,7 +477,7 @@ final class PositionPlan {
         long resultsEnd = lacksFormerResults ? 0 : task.getEndOffset();
         int replayCount = isUncertain && !lacksFormerResults ? task.countResultsFrom(offset) : 0;
         progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
-        if (replayCount == 0 && isNewTopic && hasAttributes()) {
+        if (replayCount == 0 && isNewTopic) {
             progress = ResultsStart.recordEnd(log, progress, task.output());
         }
         if (replayCount == 0
@@ -462,11 +563,13 @@ final class PositionPlan {
         if (canConfirmState && policy.isMatchConfirmed() && (found == null || !found.canRepeatImports())) {
             return stateOffset;
         }
-        return planRewind(
-                task,
-                found,
-                resultsEnd,
-                describeSkipRemedy(stateOffset) + (canConfirmState ? describeMatchRemedy(stateOffset) : ""));
+        String obstacle = describeRewindObstacle(task, found, resultsEnd);
+        if (obstacle != null || found == null) {
+            throw createRefusal(obstacle
+                    + describeSkipRemedy(stateOffset)
+                    + (canConfirmState ? describeMatchRemedy(stateOffset) : ""));
+        }
+        return planRewind(task, found);
     }
 
     private static String describeHandoverGap(TaskResults task, long handoverEnd) {
@@ -486,49 +589,59 @@ final class PositionPlan {
     }
 
     private @Nullable Rewind findRewind(TaskResults task, long resultsEnd) {
-        return hasAttributes() ? Rewind.findRewind(log, task.input(), resultsEnd, progress) : null;
+        return Rewind.findRewind(log, task.input(), resultsEnd, progress);
+    }
+
+    /** Returns null if the task can be rewound to {@code found}. */
+    private static @Nullable String describeRewindObstacle(TaskResults task, @Nullable Rewind found, long resultsEnd) {
+        String finding = "its state is ahead of its results, which end at offset " + resultsEnd + " of "
+                + task.input().topic();
+        if (found == null) {
+            return finding
+                    + ", and the changelog cannot rebuild an earlier state, or the later imports cannot be read again."
+                    + " On a mirror, move the import topic first";
+        }
+        return found.canRepeatImports()
+                ? null
+                : finding + ", and a rewind would remove an import that was not found in the import topic";
     }
 
     /** Returns the input offset of the earlier state. */
-    private long planRewind(TaskResults task, @Nullable Rewind found, long resultsEnd, String remedy) {
-        if (found == null) {
-            throw createRefusal("its state is ahead of its results, which end at offset " + resultsEnd + " of "
-                    + task.input().topic()
-                    + (hasAttributes()
-                            ? ", and the changelog cannot rebuild an earlier state, or the later imports cannot be read again."
-                                    + " On a mirror, move the import topic first"
-                            : ", and a rewind needs feature level 2")
-                    + remedy);
-        }
-        requireAcceptance(
-                found.canRepeatImports(),
-                "its state is ahead of its results, which end at offset " + resultsEnd + " of "
-                        + task.input().topic()
-                        + ", and a rewind would remove an import that was not found in the import topic" + remedy);
+    private long planRewind(TaskResults task, Rewind found) {
         rewind = found;
         SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
         positions.putAll(found.rewindOtherInputs(progress));
         progress = new InputProgress(
-                positions, found.getProgress().streamTimeMs(), progress.topicIds(), progress.attributes());
+                positions,
+                found.getProgress().streamTimeMs(),
+                progress.topicIds(),
+                progress.attributes(),
+                found.getProgress().fields());
         return FormerPositions.getOffset(found.getProgress(), task.input().topic());
     }
 
     private void planReplay(TaskResults task, long stateOffset, @Nullable OffsetRange range) {
         String topic = task.input().topic();
-        if (range == null || !hasAttributes() || !(canVerifyReplay() || policy.mayRepeat())) {
-            requireAcceptance(
+        if (range == null) {
+            addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    task.input(),
+                    stateOffset,
+                    task.getEndOffset(),
                     policy.mayRepeat(),
                     "its state ends at offset " + stateOffset + " of " + topic + " and its results at "
-                            + task.getEndOffset() + ", but "
-                            + (range == null
-                                    ? "the input cannot reproduce the results in between"
-                                    : "a replay needs feature level 3 (see 'attest upgrade')")
+                            + task.getEndOffset() + ", but the input cannot reproduce the results in between"
                             + ". Reseed from a newer disk, or pass --repeat-results to continue with a state that lacks those records");
+            addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    task.input(),
+                    stateOffset,
+                    task.getEndOffset(),
+                    policy.mayRepeat(),
+                    "the task can process the retained part of that input again");
             return;
         }
-        if (canVerifyReplay()) {
-            progress = ReplayPlanner.expectResults(progress, task, range);
-        }
+        progress = ReplayPlanner.expectResults(progress, task, range);
         HandoverState handover = InputMoves.getHandover(progress, topic);
         setPosition(topic, range.start());
         // Only a record of the import topic ends a cut-over, and 'attest cutover' recognises it by its start offset.
@@ -545,15 +658,32 @@ final class PositionPlan {
         progress = progress.withPositions(positions);
     }
 
-    /** A worker of an older release would ignore the {@link ReplayExpectation}. */
-    private boolean canVerifyReplay() {
-        return log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
+    private void addLoss(
+            Loss.Kind kind,
+            TopicPartition input,
+            long startOffset,
+            long endOffset,
+            boolean isAccepted,
+            String description) {
+        log.addLoss(
+                new Loss(
+                        kind,
+                        partition,
+                        startOffset < endOffset
+                                ? List.of(new InputRange(input.topic(), input.partition(), startOffset, endOffset))
+                                : List.of(),
+                        description),
+                isAccepted);
     }
 
-    private boolean hasAttributes() {
-        return log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_2);
+    /** Does nothing if the operator has compared the results. */
+    private void addUnverifiedResults(boolean isAccepted, String description) {
+        if (!policy.isMatchConfirmed()) {
+            log.addLoss(Loss.Kind.UNVERIFIED_RESULTS, partition, isAccepted, description);
+        }
     }
 
+    /** Refuses an offset from the operator that the evidence contradicts. The remedy is another offset, so no hash accepts it. */
     private void requireAcceptance(boolean isAccepted, String reason) {
         if (!isAccepted) {
             throw createRefusal(reason);
@@ -561,7 +691,11 @@ final class PositionPlan {
     }
 
     private IllegalStateException createRefusal(String reason) {
-        return new IllegalStateException("task " + partition + " stays halted: " + reason);
+        return new RefusalException("task " + partition + " stays halted: " + reason);
+    }
+
+    boolean hasChanges() {
+        return rewind != null || MoveInput.differsFromCommit(progress, last);
     }
 
     /** Commits the plan, unless it changes nothing. */
@@ -574,7 +708,7 @@ final class PositionPlan {
             new AddedInputIds(log, partition, last).recordCurrentIds(progress);
             return;
         }
-        log.applyChange(
+        log.addStep(
                 "rewind the state of task " + partition + " to input " + DamagedLog.formatPositions(progress)
                         + ", so that it processes the later input again",
                 () -> {

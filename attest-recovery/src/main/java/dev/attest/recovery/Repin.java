@@ -7,6 +7,7 @@ import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
 import dev.attest.control.RecoveryState;
+import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
@@ -59,7 +60,7 @@ public final class Repin {
     static void requirePinned(DamagedLog log) {
         List<String> changes = listLogChanges(log);
         if (!changes.isEmpty()) {
-            throw new IllegalStateException("run 'attest recover repin' first: " + changes);
+            throw new RefusalException("run 'attest recover repin' first: " + changes);
         }
     }
 
@@ -68,33 +69,45 @@ public final class Repin {
             return;
         }
         if (!listMissingTopics(log).isEmpty()) {
-            throw new IllegalStateException("create these topics first: " + listMissingTopics(log));
+            throw new RefusalException("create these topics first: " + listMissingTopics(log));
         }
-        log.getEnvironment().requireStoppedWorkers();
+
         List<Identity> pinned = log.getControl().getIdentities();
-        Identity actual = log.getActualIdentity();
-        int taskCount = log.getSource().getPartitionCount();
         findRefusal(log).ifPresent(refusal -> {
-            throw new IllegalStateException(refusal);
+            throw new RefusalException(refusal);
         });
+        log.getEnvironment().requireStoppedWorkers();
         if (pinned.isEmpty()) {
             ControlRestoration.fenceAllSessions(log);
             ControlRestoration.restoreRecords(
                     log, listLastCommits(log).stream().flatMap(Optional::stream).toList());
         }
+        log.setNextAction(Repin::haltChangedTasks);
+    }
+
+    /** Follows the restoration of the definitions, which tell the inputs that a rollback has removed. */
+    private static void haltChangedTasks(DamagedLog log) {
+        List<Identity> pinned = log.getControl().getIdentities();
+        Identity actual = log.getActualIdentity();
+        int taskCount = log.getSource().getPartitionCount();
         Map<String, UUID> formerIds = getFormerIds(pinned, actual);
         boolean isSameCluster = !pinned.isEmpty()
                 && pinned.stream().allMatch(identity -> identity.clusterId().equals(actual.clusterId()));
-        for (int partition = 0; partition < taskCount; partition++) {
-            invalidatePositions(log, partition, formerIds, isSameCluster);
-        }
-        if (pinned.isEmpty()) {
-            LaterResults.haltTasks(log);
-        }
-        writeIdentity(
-                log,
-                "pin the current topics " + actual.topics().keySet(),
-                pinned.isEmpty() ? ControlRestoration.streamCommittedStores(log) : streamPinnedStores(log));
+        List<Integer> halted = IntStream.range(0, taskCount)
+                .filter(partition -> planHalt(log, partition, formerIds, isSameCluster))
+                .boxed()
+                .toList();
+        // Only a halted task can be fenced.
+        log.setNextAction(unused -> {
+            halted.forEach(partition -> invalidatePositions(log, partition, formerIds, isSameCluster));
+            if (pinned.isEmpty()) {
+                LaterResults.haltTasks(log);
+            }
+            writeIdentity(
+                    log,
+                    "pin the current topics " + actual.topics().keySet(),
+                    pinned.isEmpty() ? ControlRestoration.streamCommittedStores(log) : streamPinnedStores(log));
+        });
     }
 
     /** Returns why a changed partition count rules out a repin, and what to do instead. */
@@ -147,7 +160,7 @@ public final class Repin {
                 .forEach(store -> stores.put(store.name(), store));
         Identity actual = log.getActualIdentity();
         Identity replacement = new Identity(actual.clusterId(), actual.topics(), stores);
-        log.applyChange(description, () -> {
+        log.addStep(description, () -> {
             log.readBack(log.getControlWriter().append(replacement));
             pinned.stream()
                     .filter(identity -> !identity.equals(replacement))
@@ -183,9 +196,8 @@ public final class Repin {
         return ids;
     }
 
-    /** An old position means nothing in a new topic, even if it is inside its range. A mirrored changelog has them too. */
-    private static void invalidatePositions(
-            DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
+    /** Returns whether the task must halt. */
+    private static boolean planHalt(DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
         String changelog = log.getTopics().getChangelog();
         CommitHeader last = log.findLastCommit(partition);
         InputProgress progress = FormerPositions.markPositions(
@@ -214,7 +226,7 @@ public final class Repin {
             reason = TaskImports.describeStaleHandover(log, partition, progress, formerIds);
         }
         if (reason == null) {
-            return;
+            return false;
         }
         // The task has not run since an earlier repin's halt, so its disks still have the IDs of that one.
         var ids = log.getRecovery(partition).formerTopicIds().orElse(new TreeMap<>(formerIds));
@@ -237,9 +249,13 @@ public final class Repin {
                 earlier.lostImports(),
                 Optional.of(ids));
         ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
-        log.applyChange(
-                "halt task " + partition + ": " + reason,
-                () -> log.readBack(log.getControlWriter().append(halt)));
+        log.addAppend("halt task " + partition + ": " + reason, halt);
+        return true;
+    }
+
+    /** An old position means nothing in a new topic, even if it is inside its range. A mirrored changelog has them too. */
+    private static void invalidatePositions(
+            DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
         CommitHeader parent = log.findFinalCommit(partition);
         // A commit with a schema has topic IDs, by which the reseed marks its positions.
         if (parent != null && log.describeMissingSchema(partition) == null) {
@@ -299,7 +315,7 @@ public final class Repin {
     /** A mirrored commit names offsets of the former changelog, at which an owner would truncate this one. */
     static void requireOwnOffsets(DamagedLog log, int partition) {
         if (needsReseed(log, partition)) {
-            throw new IllegalStateException(
+            throw new RefusalException(
                     "the commits of task " + partition + " can name offsets of the former changelog. Reseed it first");
         }
     }

@@ -1,31 +1,43 @@
 package dev.attest.recovery;
 
 import dev.attest.control.HaltNote;
+import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 
 /**
- * Refuses to resume a task that a cut-over has replaced, unless a {@link PositionPlan} can replay all that the other
+ * Adds the losses of a task that a cut-over has replaced, unless a {@link PositionPlan} can replay all that the other
  * application has processed.
  */
 final class ReplacementCheck {
     private ReplacementCheck() {}
 
     static void requireExactResume(DamagedLog log, int partition, CommitHeader last, ResultPolicy policy) {
-        if (policy.mayRepeat() || !log.hasNote(partition, HaltNote.REPLACED)) {
+        if (!log.hasNote(partition, HaltNote.REPLACED)) {
             return;
         }
-        String prefix = "task " + partition + " stays halted: an application that has replaced it ";
+        String prefix = "an application that has replaced it ";
         String remedy = ". Pass --results-match if it has written no later result, or --repeat-results";
         if (log.hasNote(partition, HaltNote.IMPORTS_RESET)) {
-            throw new IllegalStateException(prefix + "had imports that this one lacks, and 'attest reset' has deleted"
-                    + " them. Pass --repeat-results, and import the rows again");
+            log.addLoss(
+                    Loss.Kind.MISSING_IMPORTS,
+                    partition,
+                    policy.mayRepeat(),
+                    prefix + "had imports that this one lacks, and 'attest reset' has deleted"
+                            + " them. Pass --repeat-results, and import the rows again");
         }
         if (log.hasNote(partition, HaltNote.OTHER_OUTPUT) && !policy.isMatchConfirmed()) {
-            throw new IllegalStateException(prefix + "had another output" + remedy);
+            log.addLoss(
+                    Loss.Kind.UNVERIFIED_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
+                    prefix + "had another output" + remedy);
         }
         if (log.hasNote(partition, HaltNote.MOVED)) {
             if (!policy.isMatchConfirmed()) {
-                throw new IllegalStateException(
+                log.addLoss(
+                        Loss.Kind.UNVERIFIED_RESULTS,
+                        partition,
+                        policy.mayRepeat(),
                         prefix + "can have written results since the move of the input" + remedy);
             }
             return;
@@ -33,7 +45,10 @@ final class ReplacementCheck {
         var progress = FormerPositions.getProgress(log, partition, last);
         TaskResults results = policy.maySkip() ? null : TaskResults.findResults(log, partition, progress);
         if (results != null && results.lacksResults(log, progress)) {
-            throw new IllegalStateException(
+            log.addLoss(
+                    Loss.Kind.UNVERIFIED_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
                     prefix + "can have restarted at an earlier backup, because the last result"
                             + " precedes the state at " + DamagedLog.formatPositions(progress)
                             + ". Pass --skip-results if the"

@@ -6,6 +6,7 @@ import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.ReplayExpectation.PriorityOrder;
 import dev.attest.execution.ReplayExpectation.TimeBounds;
 import dev.attest.log.OffsetRange;
+import dev.attest.plan.Loss;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Objects;
@@ -53,8 +54,6 @@ final class ReplayPlanner {
     /**
      * Returns {@code progress} with the order of the unread imports. Lost commits can have confirmed their rows, so they
      * precede the first new result even if nothing is replayed.
-     *
-     * @throws IllegalStateException if the expiry of a replayed ID depends on the lost order, unless {@code policy} accepts that
      */
     static InputProgress orderImports(DamagedLog log, int partition, InputProgress progress, ResultPolicy policy) {
         TaskImports imports = TaskImports.findImports(log, partition, progress);
@@ -123,12 +122,16 @@ final class ReplayPlanner {
                                 firstAcceptedMs,
                                 Math.max(minTimestampMs, imports.progress().streamTimeMs()))
                         / 1000;
-        if (leadSeconds > 0 && !policy.mayExpireLate() && !policy.mayRepeat()) {
-            throw new IllegalStateException("task " + task.input().partition() + " stays halted: "
-                    + imports.partition() + " has an unread import with timestamps up to " + leadSeconds
-                    + " s after those of the payments to replay. Their order is lost, and it decides when the IDs of"
-                    + " those payments expire. Reseed from a newer disk, or pass --late-expiry to keep those IDs for up"
-                    + " to " + leadSeconds + " s longer, so that no duplicate is accepted");
+        if (leadSeconds > 0) {
+            imports.log()
+                    .addLoss(
+                            Loss.Kind.LATE_EXPIRY,
+                            task.input().partition(),
+                            policy.mayExpireLate() || policy.mayRepeat(),
+                            imports.partition() + " has an unread import with timestamps up to " + leadSeconds
+                                    + " s after those of the payments to replay. Their order is lost, and it decides when the IDs of"
+                                    + " those payments expire. Reseed from a newer disk, or pass --late-expiry to keep those IDs for up"
+                                    + " to " + leadSeconds + " s longer, so that no duplicate is accepted");
         }
         return new TimeBounds(leadSeconds > 0 ? importTimeMs : minTimestampMs, endTimeMs);
     }

@@ -4,6 +4,8 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.RecoveryState;
+import dev.attest.plan.Loss;
+import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
@@ -70,9 +72,7 @@ public final class Reseed {
             String reason = "a disk has the task's state from another changelog. Reseed the task, then resume it";
             ControlRecord halt = new ControlRecord.Halt(
                     partition, reason, new HaltCause.LostTopics(), RecoveryState.EMPTY.withFormerTopicIds(Map.of()));
-            log.applyChange(
-                    "halt task " + partition + ": " + reason,
-                    () -> log.readBack(log.getControlWriter().append(halt)));
+            log.addAppend("halt task " + partition + ": " + reason, halt);
         }
     }
 
@@ -96,9 +96,7 @@ public final class Reseed {
         if (verdict.kind() == Verdict.Kind.HALT
                 && (last == null || content.commit().header().sequence() > last.sequence())) {
             var halt = new ControlRecord.Halt(partition, verdict.reason(), new HaltCause.LostCommits());
-            log.applyChange(
-                    "halt task " + partition + ": " + halt.reason(),
-                    () -> log.readBack(log.getControlWriter().append(halt)));
+            log.addAppend("halt task " + partition + ": " + halt.reason(), halt);
         }
     }
 
@@ -106,27 +104,45 @@ public final class Reseed {
         Repin.requirePinned(log);
         TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
         List<Integer> unorderedTasks = new ArrayList<>();
-        try (StateDirectory directory = log.getEnvironment().lockDirectory(path)) {
-            for (int partition : partitions) {
-                completeInterruptedReseed(log, partition);
-                TaskReport.Content content = inspector.inspectTask(partition).content();
-                if (content == null || !content.isComplete()) {
-                    log.printLine("Task " + partition + ": skipped, because this disk has no complete, intact copy");
-                } else {
-                    writeCopy(log, partition, directory, content, policy, unorderedTasks);
-                }
+        StateDirectory directory = log.lockDirectory(path);
+        for (int partition : partitions) {
+            completeInterruptedReseed(log, partition);
+            TaskReport.Content content = inspector.inspectTask(partition).content();
+            if (content == null || !content.isComplete()) {
+                log.printLine("Task " + partition + ": skipped, because this disk has no complete, intact copy");
+            } else {
+                log.addObservation(
+                        "copy of task " + partition, content.commit().header().hash());
+                writeCopy(log, partition, directory, content, policy, unorderedTasks);
             }
         }
         if (!unorderedTasks.isEmpty()) {
-            throw StateOrder.createRefusal(unorderedTasks);
+            log.addRefusal(StateOrder.describeUnknownOrder(unorderedTasks));
         }
+    }
+
+    /** As {@link #writeCopies}, without the tasks whose changelog is intact and continues the disk's copy. */
+    static void writeMissingStates(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
+        TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
+        var unused = log.lockDirectory(path);
+        writeCopies(
+                log,
+                partitions.stream()
+                        .filter(partition -> log.findFinalCommit(partition) == null
+                                || !SetAside.isReplaceable(log, partition)
+                                || CopyAudit.auditCopy(inspector, log.getSource(), partition, /* isDeep= */ false)
+                                                .kind()
+                                        == Verdict.Kind.HALT)
+                        .toList(),
+                path,
+                policy);
     }
 
     /** A command that ended between its commit and its note can have left a disk that the log no longer continues. */
     private static void completeInterruptedReseed(DamagedLog log, int partition) {
         CommitHeader last = Repin.needsReseed(log, partition) ? log.findFinalCommit(partition) : null;
         if (last != null && log.getRecovery(partition).reseedStart().equals(Optional.of(last.rebuildStart()))) {
-            log.applyChange(
+            log.addStep(
                     "complete the interrupted reseed of task " + partition,
                     () -> log.updateNotes(partition, Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED), Set.of()));
         }
@@ -175,6 +191,14 @@ public final class Reseed {
                         unorderedTasks)) {
             return;
         }
+        if (policy.mayRepeat() && last != null && !hasLoggedState) {
+            log.addLoss(
+                    Loss.Kind.UNVERIFIED_RESULTS,
+                    partition,
+                    /* isAccepted= */ true,
+                    "the disk's state replaces the log's at " + DamagedLog.formatPositions(last.progress())
+                            + ", even if it is older");
+        }
         TaskResults task = TaskResults.findResults(log, partition, progress);
         InputPosition position =
                 task == null ? null : progress.positions().get(task.input().topic());
@@ -197,7 +221,7 @@ public final class Reseed {
                         && FormerPositions.getOriginalOffset(position) > task.getEndOffset());
         boolean isMirror =
                 !content.identity().clusterId().equals(log.getDescription().clusterId());
-        log.applyChange(
+        log.addStep(
                 "write the state of task " + partition + " with input " + DamagedLog.formatPositions(progress)
                         + " to the changelog" + (mayNeedRewind ? "" : ", and delete the records before it"),
                 () -> {
@@ -208,7 +232,7 @@ public final class Reseed {
                                 .readCommits(commit -> applyCommit(log, session, store, commit))
                                 .hash()
                                 .equals(newest.hash())) {
-                            throw new IllegalStateException(
+                            throw new RefusalException(
                                     "the changelog of task " + partition + " has changed; run the command again");
                         }
                         // The note precedes the commit, so that an interruption cannot leave the new state unchecked.
@@ -270,7 +294,7 @@ public final class Reseed {
         String input = "the disk's input " + DamagedLog.formatPositions(disk);
         if (states != null && order == StateOrder.Order.UNKNOWN && published.isEmpty()) {
             unorderedTasks.add(partition);
-            log.applyChange(
+            log.addStep(
                     "note for task " + partition + " that " + input + " is not comparable with "
                             + states.describeLoggedState(),
                     () -> log.updateNotes(partition, Set.of(HaltNote.UNORDERED), Set.of()));
@@ -302,8 +326,8 @@ public final class Reseed {
 
     /** Commits the whole state of {@code store}, which is that at {@code source}, with {@code progress}. */
     static void commitState(OperatorSession session, TaskStore store, CommitHeader source, InputProgress progress) {
-        session.commitRecords(
-                records -> store.exportState(session.createChain(source), progress, RECORD_BYTES, records));
+        session.commitRecords(records -> store.exportState(
+                session.createChain(source), session.addTimeline(progress, source), RECORD_BYTES, records));
     }
 
     /** A position without a topic ID belongs to the inputs that were pinned together with its disk's changelog. */

@@ -1,15 +1,17 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
+import dev.attest.plan.Loss;
+import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Clears published halts. Each copy is then verified again, and halts again if the cause remains. */
 public final class Resume {
@@ -23,27 +25,25 @@ public final class Resume {
                 .ifPresent(last -> lastCommits.put(partition, last)));
         lastCommits.keySet().forEach(partition -> Repin.requireOwnOffsets(log, partition));
         partitions.forEach(log::requireSchema);
-        if (!policy.mayRepeat()) {
-            List<Integer> unorderedTasks = partitions.stream()
-                    .filter(partition -> log.hasNote(partition, HaltNote.UNORDERED))
-                    .toList();
-            if (!unorderedTasks.isEmpty()) {
-                throw StateOrder.createRefusal(unorderedTasks);
-            }
-            requirePositions(log, partitions, lastCommits);
-        }
-        Map<Integer, PositionPlan> plans = new TreeMap<>();
-        lastCommits.forEach((partition, last) -> plans.put(partition, planPositions(log, partition, last, policy)));
         for (int partition : partitions) {
             CommitHeader last = lastCommits.get(partition);
-            if (last != null) {
-                Objects.requireNonNull(plans.get(partition)).commitPlan();
+            checkState(log, partition, last, policy);
+            PositionPlan plan = last == null ? null : planPositions(log, partition, last, policy);
+            // A new commit follows a comparison with the results.
+            if (plan == null || !plan.hasChanges()) {
+                LostCommits.checkLaterResults(log, partition, policy);
+            }
+            if (last != null && plan != null) {
+                plan.commitPlan();
                 deleteMirroredCommits(log, partition, last);
             }
             ControlRecord halt = log.getControl().getTask(partition).halt();
             if (halt != null) {
-                log.applyChange("clear the halt of task " + partition, () -> {
-                    LostCommits.supersedeEvidence(log, partition, policy);
+                log.addStep("clear the halt of task " + partition, () -> {
+                    if (log.findCause(partition) instanceof HaltCause.LostResults) {
+                        ResultRewrite.acceptLosses(log, partition);
+                    }
+                    LostCommits.supersedeEvidence(log, partition);
                     log.readBack(log.getControlWriter().appendTombstone(halt));
                 });
             }
@@ -64,9 +64,10 @@ public final class Resume {
                 plan.getProgress(),
                 log.getRecovery(partition).formerTopicIds().orElse(new TreeMap<>()));
         if (staleHandover != null) {
-            throw new IllegalStateException("task " + partition + " stays halted: " + staleHandover);
+            throw new RefusalException("task " + partition + " stays halted: " + staleHandover);
         }
         plan.resolveFailedReplay();
+        plan.resolveLostResults();
         plan.alignResults();
         plan.resolveLostImports();
         plan.orderImports();
@@ -77,7 +78,7 @@ public final class Resume {
     private static void deleteMirroredCommits(DamagedLog log, int partition, CommitHeader last) {
         if (log.hasNote(partition, HaltNote.UNTRUNCATED)) {
             TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
-            log.applyChange(
+            log.addStep(
                     "delete the commits before the reseed of task " + partition,
                     () -> log.waitForResult(
                             "the truncation of " + changelog,
@@ -87,26 +88,32 @@ public final class Resume {
         }
     }
 
-    private static void requirePositions(
-            DamagedLog log, List<Integer> partitions, SortedMap<Integer, CommitHeader> lastCommits) {
-        List<Integer> empty = partitions.stream()
-                .filter(partition -> !lastCommits.containsKey(partition))
-                .toList();
-        if (!empty.isEmpty()) {
-            throw new IllegalStateException(
-                    "the changelog has no commit of tasks " + empty
-                            + ", so they would start without state and read their input again. Reseed them first, or pass --repeat-results");
+    private static void checkState(DamagedLog log, int partition, @Nullable CommitHeader last, ResultPolicy policy) {
+        if (log.hasNote(partition, HaltNote.UNORDERED)) {
+            log.addLoss(
+                    Loss.Kind.UNVERIFIED_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
+                    StateOrder.describeUnknownOrder(List.of(partition)));
         }
-        List<Integer> undecided = lastCommits.entrySet().stream()
-                .filter(entry ->
-                        FormerPositions.getProgress(log, entry.getKey(), entry.getValue()).positions().values().stream()
-                                .anyMatch(FormerPositions::isUndecided))
-                .map(Map.Entry::getKey)
-                .toList();
-        if (!undecided.isEmpty()) {
-            throw new IllegalStateException(
-                    "tasks " + undecided
-                            + " have input positions of another or an unknown topic ID. Set them with 'attest recover move-input'"
+        if (last == null) {
+            log.addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
+                    "tasks without a commit in the changelog start without state and read their input again. Reseed them first, or pass --repeat-results");
+            log.addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    partition,
+                    policy.mayRepeat(),
+                    "its new state lacks the input and the imports that Kafka has deleted");
+        } else if (FormerPositions.getProgress(log, partition, last).positions().values().stream()
+                .anyMatch(FormerPositions::isUndecided)) {
+            log.addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
+                    "it has input positions of another or an unknown topic ID. Set them with 'attest recover move-input'"
                             + " and --offset or --keep-offsets, or pass --repeat-results to read those inputs from their start");
         }
     }

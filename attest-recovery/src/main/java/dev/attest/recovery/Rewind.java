@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,9 @@ record Rewind(
         Rewind found = findLastCommit(
                 log,
                 input,
-                progress -> !InputMoves.getHandover(progress, input.topic()).equals(HandoverState.HELD)
-                        && FormerPositions.getOffset(progress, input.topic()) <= maxOffset);
+                (progress, offset) ->
+                        !InputMoves.getHandover(progress, input.topic()).equals(HandoverState.HELD)
+                                && FormerPositions.getOffset(progress, input.topic()) <= maxOffset);
         return found != null && found.isRetained(found.rewindOtherInputs(current)) ? found : null;
     }
 
@@ -63,7 +64,7 @@ record Rewind(
     static @Nullable Rewind findReplayStart(DamagedLog log, TopicPartition input, InputProgress current) {
         ReplayExpectation failed = Objects.requireNonNull(ReplayExpectation.fromProgress(current, input.topic()));
         AtomicLong minCount = new AtomicLong(failed.expected().count() - 1);
-        Rewind found = findLastCommit(log, input, progress -> {
+        Rewind found = findLastCommit(log, input, (progress, offset) -> {
             ReplayExpectation earlier = ReplayExpectation.fromProgress(progress, input.topic());
             return earlier != null
                     && earlier.expected().equals(failed.expected())
@@ -74,6 +75,24 @@ record Rewind(
                             == minCount.accumulateAndGet(earlier.actual().count(), Math::min);
         });
         return found != null && found.isRetained(found.getProgress().positions()) ? found : null;
+    }
+
+    /** Returns the rewind to the last commit below {@code changelogOffset}, or null unless every input has the records since then. */
+    static @Nullable Rewind findCommitBefore(
+            DamagedLog log, int partition, long changelogOffset, InputProgress current) {
+        // With the changelog in place of an input, every input gets a distance.
+        Rewind found = findLastCommit(
+                log,
+                new TopicPartition(log.getTopics().getChangelog(), partition),
+                (progress, offset) -> offset < changelogOffset);
+        return found != null
+                        && found.moves.isEmpty()
+                        && current.topicIds()
+                                .entrySet()
+                                .containsAll(found.getProgress().topicIds().entrySet())
+                        && found.isRetained(found.rewindOtherInputs(current))
+                ? found
+                : null;
     }
 
     /** A position of a former topic is out of range. */
@@ -87,7 +106,7 @@ record Rewind(
 
     /** Finds the last commit that the log can rebuild and that {@code isTarget} accepts. */
     private static @Nullable Rewind findLastCommit(
-            DamagedLog log, TopicPartition input, Predicate<InputProgress> isTarget) {
+            DamagedLog log, TopicPartition input, BiPredicate<InputProgress, Long> isTarget) {
         AtomicReference<@Nullable CommitHeader> first = new AtomicReference<>();
         AtomicReference<@Nullable CommitHeader> previous = new AtomicReference<>();
         AtomicReference<@Nullable Rewind> found = new AtomicReference<>();
@@ -103,7 +122,7 @@ record Rewind(
                     }
                     if (header.rebuildStart().sequence()
                                     >= Objects.requireNonNull(first.get()).sequence()
-                            && isTarget.test(header.progress())) {
+                            && isTarget.test(header.progress(), commit.offset())) {
                         found.set(new Rewind(log, input, commit, new TreeMap<>(), new ArrayList<>()));
                     }
                 });
@@ -200,6 +219,10 @@ record Rewind(
                 replay.verifyState(List.copyOf(stores.values()));
                 try (OperatorSession session = new OperatorSession(log, partition)) {
                     session.requireLastCommit(last);
+                    log.updateRecovery(
+                            partition,
+                            state -> state.withReseedStart(
+                                    session.createChain(last).getNextPosition()));
                     Reseed.commitState(session, store, last, progress);
                     session.deleteEarlierRecords();
                 }

@@ -4,7 +4,6 @@ import dev.attest.control.HaltNote;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StateDirectory;
 import dev.attest.store.TaskReport;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.store.io.FileSystem;
@@ -22,58 +21,59 @@ import org.jspecify.annotations.Nullable;
 public final class SetAside {
     private SetAside() {}
 
-    /** Considers every copy on the disk if {@code partitions} is empty. */
-    public static void moveCopies(DamagedLog log, List<Integer> partitions, Path path, boolean mayRepeatResults) {
+    /** Considers every copy on the disk if {@code partitions} is empty. Returns false if the plan keeps a copy that the log cannot rebuild. */
+    public static boolean moveCopies(DamagedLog log, List<Integer> partitions, Path path, boolean mayRepeatResults) {
         RecoveryEnvironment environment = log.getEnvironment();
         TaskInspector inspector = new TaskInspector(environment.getFileSystem(), path);
         Path targetDirectory = path.resolve("set-aside")
                 .resolve(Long.toString(environment.getClock().getEpochMs()));
         List<Integer> tasksWithLostImports = new ArrayList<>();
         List<Integer> unorderedTasks = new ArrayList<>();
-        try (StateDirectory locked = environment.lockDirectory(path)) {
-            for (int partition : locked.listPartitions()) {
-                if (!partitions.isEmpty() && !partitions.contains(partition)) {
-                    continue;
-                }
-                Verdict verdict = CopyAudit.auditCopy(inspector, log.getSource(), partition, false);
-                if (verdict.kind() != Verdict.Kind.HALT) {
-                    continue;
-                }
-                if (partition < log.getSource().getPartitionCount()) {
-                    Reseed.haltAfterLostTail(log, inspector, partition);
-                }
-                InputPosition lostImport = mayRepeatResults ? null : findOnlyCopyOfImport(log, inspector, partition);
-                if (!mayRepeatResults
-                        && partition < log.getSource().getPartitionCount()
-                        && log.hasNote(partition, HaltNote.UNORDERED)) {
-                    unorderedTasks.add(partition);
-                } else if (lostImport != null) {
-                    tasksWithLostImports.add(partition);
-                    log.applyChange(
-                            "note that task " + partition + " needs the imports on this disk",
-                            () -> log.updateRecovery(partition, state -> state.withLostImport(lostImport)));
-                } else if (mayRepeatResults || isReplaceable(log, partition)) {
-                    Path copy = path.resolve(Integer.toString(partition));
-                    Path target = targetDirectory.resolve(copy.getFileName());
-                    log.applyChange("move " + copy + " to " + target + ", because " + verdict.reason(), () -> {
-                        recordLostCommits(log, inspector, partition);
-                        moveDirectory(environment.getFileSystem(), path, copy, target);
-                    });
-                } else {
-                    log.printLine("Task " + partition
-                            + ": kept, because the log cannot rebuild it. Reseed it first, or pass --repeat-results");
-                }
+        boolean isComplete = true;
+        for (int partition : log.lockDirectory(path).listPartitions()) {
+            if (!partitions.isEmpty() && !partitions.contains(partition)) {
+                continue;
+            }
+            Verdict verdict = CopyAudit.auditCopy(inspector, log.getSource(), partition, false);
+            if (verdict.kind() != Verdict.Kind.HALT) {
+                continue;
+            }
+            if (partition < log.getSource().getPartitionCount()) {
+                Reseed.haltAfterLostTail(log, inspector, partition);
+            }
+            InputPosition lostImport = mayRepeatResults ? null : findOnlyCopyOfImport(log, inspector, partition);
+            if (!mayRepeatResults
+                    && partition < log.getSource().getPartitionCount()
+                    && log.hasNote(partition, HaltNote.UNORDERED)) {
+                unorderedTasks.add(partition);
+            } else if (lostImport != null) {
+                tasksWithLostImports.add(partition);
+                log.addStep(
+                        "note that task " + partition + " needs the imports on this disk",
+                        () -> log.updateRecovery(partition, state -> state.withLostImport(lostImport)));
+            } else if (mayRepeatResults || isReplaceable(log, partition)) {
+                Path copy = path.resolve(Integer.toString(partition));
+                Path target = targetDirectory.resolve(copy.getFileName());
+                log.addStep("move " + copy + " to " + target + ", because " + verdict.reason(), () -> {
+                    recordLostCommits(log, inspector, partition);
+                    moveDirectory(environment.getFileSystem(), path, copy, target);
+                });
+            } else {
+                isComplete = false;
+                log.printLine("Task " + partition
+                        + ": kept, because the log cannot rebuild it. Reseed it first, or pass --repeat-results");
             }
         }
         if (!unorderedTasks.isEmpty()) {
-            throw StateOrder.createRefusal(unorderedTasks);
+            log.addRefusal(StateOrder.describeUnknownOrder(unorderedTasks));
         }
         if (!tasksWithLostImports.isEmpty()) {
-            throw new IllegalStateException(
+            log.addRefusal(
                     "kept the copies of tasks " + tasksWithLostImports
                             + ", because they have imports that the changelog and the import topic have lost. Reseed those tasks"
                             + " from this disk, with --skip-results if it is ahead of the results, or pass --repeat-results and import the rows again");
         }
+        return isComplete;
     }
 
     private static @Nullable InputPosition findOnlyCopyOfImport(
@@ -92,7 +92,7 @@ public final class SetAside {
     }
 
     /** A foreign copy can be the last one of a mirrored task, or of one that has lost its changelog and not run since. */
-    private static boolean isReplaceable(DamagedLog log, int partition) {
+    static boolean isReplaceable(DamagedLog log, int partition) {
         if (partition >= log.getSource().getPartitionCount()) {
             return Repin.listLogChanges(log).isEmpty();
         }

@@ -59,7 +59,7 @@ final class StateOrder {
         diskSource = describeSource(diskCommit, diskIdentity);
         hasEqualContent = last.getStateDigest() != CommitHeader.NO_DIGEST
                 && last.getStateDigest() == diskCommit.getStateDigest()
-                && last.progress().equals(disk);
+                && last.progress().withFields(disk.fields()).equals(disk);
         logged = FormerPositions.getProgress(log, partition, last);
         loggedSource = Objects.requireNonNullElse(
                 log.findStateSource(partition),
@@ -89,11 +89,11 @@ final class StateOrder {
     }
 
     /** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */
-    static IllegalStateException createRefusal(Iterable<Integer> partitions) {
-        return new IllegalStateException("nothing shows whether a disk or the log has the newer state of tasks "
+    static String describeUnknownOrder(Iterable<Integer> partitions) {
+        return "nothing shows whether a disk or the log has the newer state of tasks "
                 + partitions + ", because their offsets or commits are of different topic IDs or histories. Run 'reseed"
                 + " --repeat-results --partition N' on the disk on which each task ran last, then set-aside and resume."
-                + " 'resume --repeat-results' keeps the log's state instead");
+                + " 'resume --repeat-results' keeps the log's state instead";
     }
 
     String describeLoggedState() {
@@ -130,14 +130,36 @@ final class StateOrder {
             case EARLIER -> isAhead || comparisons.contains(Comparison.POSSIBLY_AHEAD) ? Order.UNKNOWN : Order.EARLIER;
             case SAME -> coversPositions ? Order.SAME : Order.EARLIER;
             case LATER -> mayBeBehind && !isAhead ? Order.UNKNOWN : Order.LATER;
-            case UNKNOWN -> hasEqualContent ? Order.SAME : Order.UNKNOWN;
+            case UNKNOWN -> Order.UNKNOWN;
         };
     }
 
     private Order compareCommits() {
-        if (diskSource.hash().equals(loggedSource.hash())) {
+        if (hasEqualContent || diskSource.hash().equals(loggedSource.hash())) {
             return Order.SAME;
         }
+        Timeline.Relation relation = diskSource
+                .timeline()
+                .flatMap(onDisk -> loggedSource
+                        .timeline()
+                        .map(inLog -> onDisk.comparePoints(diskSource.sequence(), inLog, loggedSource.sequence())))
+                .orElse(Timeline.Relation.UNKNOWN);
+        return switch (relation) {
+            case SAME -> Order.SAME;
+            case ANCESTOR -> Order.EARLIER;
+            case DESCENDANT -> Order.LATER;
+            case UNRELATED -> Order.UNKNOWN;
+            // Offsets of the control topic can be reused, so they do not replace ancestors that no longer meet.
+            case UNKNOWN ->
+                hasEqualProgress
+                                && diskSource.timeline().isPresent()
+                                && loggedSource.timeline().isPresent()
+                        ? Order.UNKNOWN
+                        : compareWithoutTimelines();
+        };
+    }
+
+    private Order compareWithoutTimelines() {
         UUID diskId = diskSource.changelogId();
         UUID loggedId = loggedSource.changelogId();
         if (diskId.equals(loggedId)) {

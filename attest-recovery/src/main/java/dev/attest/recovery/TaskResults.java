@@ -69,6 +69,7 @@ record TaskResults(
             return null;
         }
         TopicPartition outputPartition = new TopicPartition(output, partition);
+        log.requireReadable(outputPartition);
         OffsetRange retained = InputProbe.getOffsets(log, outputPartition);
         long firstOffset = Math.min(ResultsStart.getOffset(log, progress, output), retained.end());
         var outputs = new SummaryReader(

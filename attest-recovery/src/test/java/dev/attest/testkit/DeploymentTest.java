@@ -15,7 +15,6 @@ import dev.attest.api.WindowedSetSpec;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.UpgradeStatus;
-import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
@@ -171,9 +170,7 @@ class DeploymentTest {
         Application shortWindow = defineDeduplication(Duration.ofHours(1));
         Application longWindow = defineDeduplication(Duration.ofDays(7));
         deployment.deploy(longWindow, 0, 1);
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            Repin.unpinWindows(log);
-        }
+        new LogOnlyRecovery(deployment).applyAction(log -> Repin.unpinWindows(log));
         deployment.deploy(shortWindow, 0);
 
         deployment.deploy(longWindow, 1);
@@ -188,9 +185,7 @@ class DeploymentTest {
     void unpinnedWindowOutlastsARestartAndIsPinnedByTheShorterOne() {
         Application longWindow = defineDeduplication(Duration.ofDays(7));
         deployment.deploy(longWindow, 0, 1);
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            Repin.unpinWindows(log);
-        }
+        new LogOnlyRecovery(deployment).applyAction(log -> Repin.unpinWindows(log));
 
         deployment.deploy(longWindow, 1);
         deployOneByOne(defineDeduplication(Duration.ofHours(1)));
@@ -365,10 +360,10 @@ class DeploymentTest {
         ControlRecord halt = new ControlRecord.Halt(0, "an input position is out of range");
         var unusedAppend = deployment.operator.append(halt);
         deployment.deploy(withTable, 0);
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            MoveInput.movePositions(log, List.of(0), Map.of("input", 0L), false, new ResultPolicy(true, false, false));
-            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
-        }
+        new LogOnlyRecovery(deployment)
+                .applyAction(log -> MoveInput.movePositions(
+                        log, List.of(0), Map.of("input", 0L), false, new ResultPolicy(true, false, false)));
+        new LogOnlyRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
         deployment.settle();
         assertThat(deployment.readValues("output", 0)).containsExactly("a", "row");
     }
@@ -409,10 +404,9 @@ class DeploymentTest {
         deployment.cluster.deleteTopic("added");
         var unusedAppend = deployment.operator.append(new ControlRecord.Halt(0, "an input position is out of range"));
         deployment.settle();
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT);
-            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
-        }
+        new LogOnlyRecovery(deployment)
+                .applyAction(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT));
+        new LogOnlyRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
         loseControlTopicAndRepin(FORWARDING);
         processValue("c");
         assertResults("a", "b", "c");
@@ -449,9 +443,7 @@ class DeploymentTest {
     private void loseControlTopicAndRepin(Application next) {
         deployment.killWorker(0);
         deployment.cluster.createTopic(Deployment.INTERNAL_TOPICS.getControl().topic(), 1, 1 << 20);
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            Repin.replaceIdentity(log);
-        }
+        new LogOnlyRecovery(deployment).applyAction(log -> Repin.replaceIdentity(log));
         deployment.deploy(next, 0);
     }
 

@@ -18,7 +18,6 @@ import dev.attest.api.Topic;
 import dev.attest.api.TransientException;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.Topics;
-import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
@@ -562,15 +561,12 @@ class ExpiredTombstoneTest {
     }
 
     private void moveInput(ResultPolicy policy) {
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            MoveInput.movePositions(log, List.of(0), Map.of(), false, policy);
-        }
+        new LogOnlyRecovery(deployment)
+                .applyAction(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, policy));
     }
 
     private void resumeTask() {
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
-        }
+        new LogOnlyRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
     }
 
     private void deleteAndCompact(long delayMs) {

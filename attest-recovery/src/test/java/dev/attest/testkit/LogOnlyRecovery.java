@@ -2,6 +2,8 @@ package dev.attest.testkit;
 
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.Recovery;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
@@ -11,6 +13,7 @@ import dev.attest.store.io.FileSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
@@ -18,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs those recovery actions on a {@link Deployment} that need no disk. */
 record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
+    void applyAction(Consumer<DamagedLog> action) {
+        new Recovery(this, Set.of()).apply(action);
+    }
+
     @Override
     public String getApplicationId() {
         return TestDriver.APPLICATION_ID;

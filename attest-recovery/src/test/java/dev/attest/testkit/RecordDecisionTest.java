@@ -14,7 +14,6 @@ import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.log.FetchedRecords;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
-import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
@@ -135,11 +134,10 @@ class RecordDecisionTest {
         input.loseTail(1);
         var unused = deployment.operator.append(new ControlRecord.Halt(0, "an input position is out of range"));
         deployment.settle();
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            MoveInput.movePositions(
-                    log, List.of(0), Map.of(INPUT.name(), 1L), false, new ResultPolicy(true, false, false));
-            Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT);
-        }
+        new LogOnlyRecovery(deployment)
+                .applyAction(log -> MoveInput.movePositions(
+                        log, List.of(0), Map.of(INPUT.name(), 1L), false, new ResultPolicy(true, false, false)));
+        new LogOnlyRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
     }
 
     private void sendValues(String... values) {

@@ -119,9 +119,7 @@ class UnknownInputIdTest {
     }
 
     private void runAction(Consumer<DamagedLog> action) {
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            action.accept(log);
-        }
+        new LogOnlyRecovery(deployment).applyAction(action);
     }
 
     private void sendValue(String topic, String value) {

@@ -83,8 +83,8 @@ final class LossSearch {
                         : history.findProgress(lossStart)
                                 .thenCombine(
                                         history.findProgress(lossEnd),
-                                        (start, end) -> Optional.of(
-                                                new LostResults(partition, outputOffset, start, end, isProven))));
+                                        (start, end) -> Optional.of(new LostResults(
+                                                partition, outputOffset, lossStart, start, end, isProven))));
     }
 
     private CompletableFuture<Void> checkSpan(Span span) {

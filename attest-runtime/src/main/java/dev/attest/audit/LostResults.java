@@ -13,12 +13,18 @@ import org.apache.kafka.common.TopicPartition;
  * Committed results of one task that readers of {@code output} cannot get.
  *
  * @param outputOffset the offset from which that partition has lost records or markers
+ * @param changelogOffset the commits below this offset have lost no result there
  * @param start the progress of the last commit before them. It has no positions if the changelog lacks that commit
  * @param end the progress of the last commit with such a result
  * @param isProven false if Kafka has deleted results that were not audited, so that only an election suggests the loss
  */
 public record LostResults(
-        TopicPartition output, long outputOffset, InputProgress start, InputProgress end, boolean isProven) {
+        TopicPartition output,
+        long outputOffset,
+        long changelogOffset,
+        InputProgress start,
+        InputProgress end,
+        boolean isProven) {
     /** Returns the input of {@code task} whose results can be missing. */
     public List<InputRange> listInputRanges(int task) {
         return end.positions().entrySet().stream()

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * What the recovery of a halted task has established so far. It is part of the halt, and ends with it.
  *
  * @param stateSource empty until a step has started to commit for the task
- * @param reseedStart the rebuild start of a reseed, by which a repeated command recognises that commit
+ * @param reseedStart the rebuild start of a reseed or a rewind, by which a repeated command recognises that commit
  * @param lostImports the positions of the disks that have {@link HaltNote#IMPORT_ON_DISK}
  * @param formerTopicIds the topic IDs that a repin has replaced, as far as they are known. Empty without a repin
  */

@@ -45,30 +45,45 @@ public record Timeline(long id, List<Point> ancestors) {
     public static Relation compareCommits(CommitHeader first, CommitHeader second) {
         if (first.hash().equals(second.hash())) {
             return Relation.SAME;
-        } else if (isAncestor(first, second)) {
+        }
+        return compareLineages(
+                streamLineage(first).toList(), streamLineage(second).toList());
+    }
+
+    /** Returns what commit {@code sequence} of this timeline is to another commit, which is in {@code other}. */
+    public Relation comparePoints(long sequence, Timeline other, long otherSequence) {
+        return compareLineages(
+                streamLineage(sequence).toList(),
+                other.streamLineage(otherSequence).toList());
+    }
+
+    private static Relation compareLineages(List<Point> first, List<Point> second) {
+        if (isAncestor(first, second)) {
             return Relation.ANCESTOR;
         } else if (isAncestor(second, first)) {
             return Relation.DESCENDANT;
         }
-        List<Long> firstIds = streamLineage(first).map(Point::timelineId).toList();
-        return streamLineage(second).map(Point::timelineId).anyMatch(firstIds::contains)
+        List<Long> firstIds = first.stream().map(Point::timelineId).toList();
+        return second.stream().map(Point::timelineId).anyMatch(firstIds::contains)
                 ? Relation.UNRELATED
                 : Relation.UNKNOWN;
     }
 
-    private static boolean isAncestor(CommitHeader ancestor, CommitHeader descendant) {
-        return streamLineage(ancestor)
+    private static boolean isAncestor(List<Point> ancestor, List<Point> descendant) {
+        return ancestor.stream()
                 .limit(1)
-                .anyMatch(own -> streamLineage(descendant)
+                .anyMatch(own -> descendant.stream()
                         .anyMatch(
                                 point -> point.timelineId() == own.timelineId() && point.sequence() >= own.sequence()));
+    }
+
+    private Stream<Point> streamLineage(long sequence) {
+        return Stream.concat(Stream.of(new Point(id, sequence)), ancestors.stream());
     }
 
     /** Gives the point of {@code commit} and then its ancestors, or nothing if it has no timeline. */
     private static Stream<Point> streamLineage(CommitHeader commit) {
         Timeline timeline = commit.progress().findField(FIELD);
-        return timeline == null
-                ? Stream.empty()
-                : Stream.concat(Stream.of(new Point(timeline.id(), commit.sequence())), timeline.ancestors().stream());
+        return timeline == null ? Stream.empty() : timeline.streamLineage(commit.sequence());
     }
 }

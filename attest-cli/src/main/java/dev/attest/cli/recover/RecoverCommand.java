@@ -4,11 +4,12 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.Main;
 import dev.attest.cli.importer.KafkaCluster;
 import dev.attest.migration.Successors;
+import dev.attest.plan.RefusalException;
 import dev.attest.program.RecordId;
 import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.DamagedLog;
-import dev.attest.recovery.Diagnosis;
 import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,13 +29,15 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "recover", description = "Explains each halt and its options, or carries one out. See docs/runbook.md.")
+@Command(
+        name = "recover",
+        description = "Prints each halt and the plan that ends it, or applies a plan. See docs/runbook.md.")
 public final class RecoverCommand implements Callable<Integer> {
     @Parameters(
             arity = "0..1",
             paramLabel = "ACTION",
             description =
-                    "retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin or unpin-windows. Without one, only reports.")
+                    "apply, retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin or unpin-windows. Without one, only reports.")
     String action = "";
 
     @Mixin
@@ -42,13 +46,20 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Prints what the action would do, and changes nothing.")
     boolean isDryRun;
 
+    @Option(
+            names = "--accept",
+            split = ",",
+            paramLabel = "HASH",
+            description = "Accepts the losses and repeats of the printed plan that has this hash.")
+    List<String> acceptedHashes = new ArrayList<>();
+
     @Option(names = "--partition", split = ",", paramLabel = "N", description = "Default: every halted task.")
     List<Integer> partitions = new ArrayList<>();
 
     @Option(
             names = "--state-directory",
             paramLabel = "DIRECTORY",
-            description = "A stopped worker's disk, for set-aside and reseed.")
+            description = "A stopped worker's disk, for apply, set-aside and reseed.")
     @Nullable
     Path stateDirectory;
 
@@ -115,78 +126,130 @@ public final class RecoverCommand implements Callable<Integer> {
                 return records.applyAction(action, partitions, named, deadLetterTopic) ? Main.SUCCESS : Main.FAILURE;
             }
         }
-        ResultPolicy policy = new ResultPolicy(mayRepeatResults, maySkipResults, isMatchConfirmed, mayExpireLate);
-        try (DamagedLog log = new DamagedLog(new KafkaRecoveryEnvironment(connection), isDryRun)) {
-            switch (action) {
-                case "" -> {
-                    boolean isHalted = Diagnosis.printFindings(log);
-                    describeReplacement(log).ifPresent(cause -> System.out.println("Do not resume: " + cause + "."));
-                    try (RecordActions records = new RecordActions(connection, true)) {
-                        return records.printFailures() || isHalted ? Main.FAILURE : Main.SUCCESS;
-                    }
-                }
-                case "resume" -> {
-                    requireNoSuccessor(log);
-                    List<Integer> halted = log.selectHalted(partitions);
-                    if (!isDryRun) {
-                        try (KafkaCluster cluster = new KafkaCluster(connection)) {
-                            Successors.releaseOrphanedFence(
-                                    cluster, log.getTopics().applicationId(), System.out::println);
-                        }
-                    }
-                    Resume.clearHalts(log, halted, policy);
-                }
-                case "set-aside" ->
-                    SetAside.moveCopies(log, partitions, getApplicationDirectory(log), mayRepeatResults);
-                case "reseed" -> {
-                    Reseed.haltOrphanedTasks(log, partitions, getApplicationDirectory(log));
-                    Reseed.writeCopies(log, log.selectHalted(partitions), getApplicationDirectory(log), policy);
-                }
-                case "move-input" ->
-                    MoveInput.movePositions(
-                            log,
-                            log.selectHalted(partitions),
-                            topic == null || offset == null ? Map.of() : Map.of(topic, offset),
-                            keepsOffsets,
-                            policy);
-                case "complete-transaction" -> CompleteTransaction.commitRemainders(log, log.selectHalted(partitions));
-                case "repin" -> {
-                    // Without identity records, the halts of a cut-over are lost too, so no resume would follow.
-                    if (log.getTopics().outputs().isEmpty()) {
-                        requireNoSuccessor(log);
-                    }
-                    Repin.replaceIdentity(log);
-                }
-                case "unpin-windows" -> Repin.unpinWindows(log);
-                default ->
-                    throw new IllegalArgumentException(
-                            "unknown action '" + action
-                                    + "': expected retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin or unpin-windows");
-            }
-            log.printSummary();
+        if (action.isEmpty()) {
+            return printReport() ? Main.FAILURE : Main.SUCCESS;
         }
+        Recovery recovery = createRecovery(isDryRun);
+        ResultPolicy policy = createPolicy();
+        switch (action) {
+            case "apply" -> applyDefaultPlan(recovery, isDryRun);
+            case "resume" -> {
+                prepareResume(isDryRun);
+                recovery.apply(log -> Resume.clearHalts(log, log.selectHalted(partitions), policy));
+            }
+            case "set-aside" ->
+                recovery.apply(
+                        log -> SetAside.moveCopies(log, partitions, getApplicationDirectory(), mayRepeatResults));
+            case "reseed" -> {
+                recovery.apply(log -> Reseed.haltOrphanedTasks(log, partitions, getApplicationDirectory()));
+                recovery.apply(log ->
+                        Reseed.writeCopies(log, log.selectHalted(partitions), getApplicationDirectory(), policy));
+            }
+            case "move-input" ->
+                recovery.apply(log -> MoveInput.movePositions(
+                        log,
+                        log.selectHalted(partitions),
+                        topic == null || offset == null ? Map.of() : Map.of(topic, offset),
+                        keepsOffsets,
+                        policy));
+            case "complete-transaction" ->
+                recovery.apply(log -> CompleteTransaction.commitRemainders(log, log.selectHalted(partitions)));
+            case "repin" -> {
+                recovery.apply(this::prepareRepin);
+                recovery.apply(Repin::replaceIdentity);
+            }
+            case "unpin-windows" -> recovery.apply(Repin::unpinWindows);
+            default ->
+                throw new IllegalArgumentException(
+                        "unknown action '" + action
+                                + "': expected apply, retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin or unpin-windows");
+        }
+        recovery.printSummary();
         return Main.SUCCESS;
     }
 
-    private void requireNoSuccessor(DamagedLog log) {
+    /** Returns whether a task is halted or blocked. */
+    private boolean printReport() {
+        Recovery recovery = createRecovery(/* isPlanOnly= */ true);
+        boolean isHalted = recovery.printHalts();
+        describeReplacement().ifPresent(cause -> System.out.println("Do not resume: " + cause + "."));
+        if (isHalted || stateDirectory != null) {
+            System.out.println("The next steps of 'attest recover apply' (docs/runbook.md):");
+            try {
+                applyDefaultPlan(recovery, /* isPlanOnly= */ true);
+            } catch (IllegalStateException e) {
+                System.out.println(e.getMessage());
+            }
+        }
+        try (RecordActions records = new RecordActions(connection, true)) {
+            return records.printFailures() || isHalted;
+        }
+    }
+
+    private void applyDefaultPlan(Recovery recovery, boolean isPlanOnly) {
+        if (stateDirectory == null) {
+            prepareResume(isPlanOnly);
+            recovery.resumeTasks();
+            return;
+        }
+        recovery.apply(this::prepareRepin);
+        if (!recovery.recoverDisk(getApplicationDirectory())) {
+            System.out.println("Run this command on the other disks, and then on this one again.");
+        }
+    }
+
+    private ResultPolicy createPolicy() {
+        return new ResultPolicy(mayRepeatResults, maySkipResults, isMatchConfirmed, mayExpireLate);
+    }
+
+    private Recovery createRecovery(boolean isPlanOnly) {
+        return new Recovery(
+                new KafkaRecoveryEnvironment(connection),
+                Set.copyOf(acceptedHashes),
+                partitions,
+                createPolicy(),
+                isPlanOnly);
+    }
+
+    /** Without identity records, the halts of a cut-over are lost too, so no resume would follow. */
+    private void prepareRepin(DamagedLog log) {
+        if (log.getTopics().outputs().isEmpty()) {
+            requireNoSuccessor();
+        }
+    }
+
+    private void prepareResume(boolean isPlanOnly) {
+        requireNoSuccessor();
+        if (!isPlanOnly) {
+            try (KafkaCluster cluster = new KafkaCluster(connection)) {
+                Successors.releaseOrphanedFence(cluster, getApplicationId(), System.out::println);
+            }
+        }
+    }
+
+    private void requireNoSuccessor() {
         if (!mayRepeatResults) {
-            describeReplacement(log).ifPresent(cause -> {
-                throw new IllegalStateException(cause + ", or pass --repeat-results");
+            describeReplacement().ifPresent(cause -> {
+                throw new RefusalException(cause + ", or pass --repeat-results");
             });
         }
     }
 
-    private Optional<String> describeReplacement(DamagedLog log) {
+    private Optional<String> describeReplacement() {
         try (KafkaCluster cluster = new KafkaCluster(connection)) {
-            return Successors.describeReplacement(cluster, log.getTopics().applicationId());
+            return Successors.describeReplacement(cluster, getApplicationId());
         }
     }
 
-    private Path getApplicationDirectory(DamagedLog log) {
+    private String getApplicationId() {
+        return connection.createConfig().getApplicationId();
+    }
+
+    private Path getApplicationDirectory() {
         if (stateDirectory == null) {
             throw new IllegalArgumentException(action + " needs --state-directory");
         }
-        Path directory = stateDirectory.resolve(log.getTopics().applicationId());
+        Path directory = stateDirectory.resolve(getApplicationId());
         if (!Files.isDirectory(directory)) {
             throw new IllegalArgumentException(directory + " does not exist");
         }

@@ -11,6 +11,7 @@ import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.ImportFormat;
+import dev.attest.recovery.Recovery;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
@@ -69,8 +71,12 @@ final class RecoverProcess implements RecoveryEnvironment {
 
     /** Runs {@code action} and ends the process. Returns false if it has crashed. */
     boolean runAction(Consumer<DamagedLog> action) {
-        try (DamagedLog log = new DamagedLog(this, false)) {
-            action.accept(log);
+        return runCommand(Set.of(), recovery -> recovery.apply(action));
+    }
+
+    boolean runCommand(Set<String> acceptedHashes, Consumer<Recovery> command) {
+        try {
+            command.accept(new Recovery(this, acceptedHashes));
             return !fileSystem.isKilled();
         } catch (RuntimeException | SimulatedCrash e) {
             if (!fileSystem.isKilled()) {

@@ -98,10 +98,8 @@ class RecoveryActionsTest extends RecoveryTestBase {
         environment.cluster().createTopic(environment.getTopics().getControl().topic(), 1, 1 << 20);
         machine.setEnabled(true);
         stopWorker();
-        runAction(machine.getDisk(), log -> {
-            Reseed.haltOrphanedTasks(log, List.of(), StateDisk.DIRECTORY);
-            Reseed.writeCopies(log, log.selectHalted(List.of()), StateDisk.DIRECTORY, ResultPolicy.EXACT);
-        });
+        runAction(machine.getDisk(), log -> Reseed.haltOrphanedTasks(log, List.of(), StateDisk.DIRECTORY));
+        runAction(log -> Reseed.writeCopies(log, log.selectHalted(List.of()), StateDisk.DIRECTORY, ResultPolicy.EXACT));
         runAction(machine.getDisk(), log -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false));
         runAction(machine.getDisk(), log -> Resume.clearHalts(log, PARTITIONS, ResultPolicy.EXACT));
         assertThat(countResultsOfOneMoreInput()).isOne();

@@ -1,12 +1,12 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.store.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.HaltNote;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.MoveInput;
@@ -18,12 +18,23 @@ import dev.attest.store.CommitHeader;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits with equal positions and stream time, like those that only fire timers or process buffered stage records. */
 class ReseedOrderTest extends RecoveryTestBase {
+private static final String WITHOUT_TIMELINES = "without-timelines";
+
+private boolean hasTimelines;
+
+@RegisterExtension final BeforeEachCallback levelSelector = context -> hasTimelines = !context.getTags().contains(WITHOUT_TIMELINES);
+
+@Override FeatureLevel getMaxFeatureLevel() { return hasTimelines ? FeatureLevel.LATEST : FeatureLevel.LEVEL_3; }
+
     private static final String VERSION_ATTRIBUTE = "state-version";
 
     @ParameterizedTest
@@ -66,7 +77,7 @@ class ReseedOrderTest extends RecoveryTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void changelogsWithoutAKnownOrderAreRefused(boolean isNewestFirst) {
+    @Tag(WITHOUT_TIMELINES) void changelogsWithoutAKnownOrderAreRefused(boolean isNewestFirst) {
         StateDisk staleDisk = commitVersionToNewChangelog();
         recreateTopic(environment.getTopics().getControl().topic());
         recreateChangelog();
@@ -76,7 +87,18 @@ class ReseedOrderTest extends RecoveryTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void sequenceNumbersOfTwoHistoriesAreRefused(boolean isNewestFirst) {
+    void descendantWinsAfterTheLossOfBothTopics(boolean isNewestFirst) {
+ StateDisk staleDisk = commitVersionToNewChangelog();
+ recreateTopic(environment.getTopics().getControl().topic());
+ recreateChangelog();
+
+ runAction(isNewestFirst ? machine.getDisk() : staleDisk, RecoveryTestBase::reseedTask);
+ runAction(isNewestFirst ? staleDisk : machine.getDisk(), RecoveryTestBase::reseedTask);
+
+ assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
+}
+
+@ParameterizedTest @ValueSource(booleans = {false, true}) @Tag(WITHOUT_TIMELINES) void sequenceNumbersOfTwoHistoriesAreRefused(boolean isNewestFirst) {
         StateDisk staleDisk = machine.getDisk().copy(2);
         CommitHeader stale = readDiskCommit();
         loseHalfOfTheChangelog();
@@ -123,20 +145,15 @@ class ReseedOrderTest extends RecoveryTestBase {
         assertRefusalUntilSelection(staleDisk, isNewestFirst);
     }
 
-    @Test
-    @KnownBug("state after the reseed of both forks")
-    void lostForkDoesNotReplaceTheCurrentOneAfterItsClaimOffsetIsReused() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostForkDoesNotReplaceTheCurrentOneAfterItsClaimOffsetIsReused(boolean isNewestFirst) {
         StateDisk staleDisk = commitVersionsToTwoForks(/* losesControlTopic= */ true);
         advanceControlOffsets();
         advanceControlOffsets();
         deleteChangelogRecords();
 
-        runAction(RecoveryTestBase::reseedTask);
-        runAction(staleDisk, RecoveryTestBase::reseedTask);
-
-        assertThat(readLastCommit().progress().attributes())
-                .as("state after the reseed of both forks")
-                .containsEntry(VERSION_ATTRIBUTE, "1");
+        assertRefusalUntilSelection(staleDisk, isNewestFirst);
     }
 
     /** Returns the disk of a lost tail, which has the current disk's positions and a higher sequence number. */

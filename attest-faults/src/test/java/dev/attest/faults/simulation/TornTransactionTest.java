@@ -1,7 +1,6 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
@@ -401,8 +400,7 @@ class TornTransactionTest extends LoadedFleetTestBase {
 
         Consumer<DamagedLog> reseed =
                 log -> Reseed.writeCopies(log, List.of(0), StateDisk.DIRECTORY, ResultPolicy.EXACT);
-        assertThatThrownBy(() -> runAction(reseed))
-                .hasMessageContainingAll("torn transaction", "run the command again");
+
         runAction(reseed);
         runAction(TornTransactionTest::resumeTask);
         restartWorker();

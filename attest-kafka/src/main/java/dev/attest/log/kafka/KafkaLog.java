@@ -493,7 +493,14 @@ public final class KafkaLog implements Log {
     public CompletableFuture<Void> writeCommitMarker(TopicPartition partition, TransactionId transaction) {
         return Futures.translateFailure(
                 "write a commit marker to " + partition,
-                () -> MarkerWriter.writeCommitMarker(requests, partition, transaction));
+                () -> MarkerWriter.endTransaction(requests, partition, transaction, /* isCommit= */ true));
+    }
+
+    @Override
+    public CompletableFuture<Void> writeAbortMarker(TopicPartition partition, TransactionId transaction) {
+        return Futures.translateFailure(
+                "write an abort marker to " + partition,
+                () -> MarkerWriter.endTransaction(requests, partition, transaction, /* isCommit= */ false));
     }
 
     @Override

@@ -338,6 +338,17 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Void> writeAbortMarker(TopicPartition partition, TransactionId transaction) {
+        SimulatedConnection.Handler<Boolean> handler = createLeaderHandler(partition, leader -> {
+            if (leader.listOpenTransactions().contains(transaction)) {
+                leader.abortOpenTransaction(transaction.producerId());
+            }
+            return true;
+        });
+        return callThen(new Route(Route.Kind.ADMIN, partition), handler, written -> null);
+    }
+
+    @Override
     public CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId) {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "transactions"),

@@ -19,8 +19,8 @@ public final class MarkerWriter {
     private MarkerWriter() {}
 
     /** See {@link dev.attest.log.Log#writeCommitMarker}. */
-    public static CompletableFuture<Void> writeCommitMarker(
-            RequestLoop loop, TopicPartition partition, TransactionId id) {
+    public static CompletableFuture<Void> endTransaction(
+            RequestLoop loop, TopicPartition partition, TransactionId id, boolean isCommit) {
         return loop.call(new Route.Leader(partition), MarkerRepair.POLICY, OpenTransactionLookup.INSTANCE, partition)
                 .thenCompose(transactions -> {
                     OpenTransaction open = transactions.stream()
@@ -33,7 +33,7 @@ public final class MarkerWriter {
                     if (open.producerEpoch() != id.producerEpoch()) {
                         throw new KafkaException("found " + open + "; expected producer epoch " + id.producerEpoch());
                     }
-                    return writeMarker(loop, open, TransactionResult.COMMIT);
+                    return writeMarker(loop, open, isCommit ? TransactionResult.COMMIT : TransactionResult.ABORT);
                 });
     }
 

@@ -1,0 +1,264 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.KnownBug;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.attest.control.HaltCause;
+import dev.attest.control.InputRange;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.plan.AcceptanceRequiredException;
+import dev.attest.plan.Loss;
+import dev.attest.plan.Plan;
+import dev.attest.recovery.Recovery;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The plans of {@code attest recover apply}. Each command is killed at random steps, and repeated. */
+class RecoveryPlanTest extends PaymentRecoveryTestBase {
+    private final Set<String> acceptedHashes = new HashSet<>();
+
+    @Test
+    void lostTailOfTheOutputIsWrittenAgainWithoutAcceptance() {
+        long outputOffset = output.getOffsets().end();
+        List<String> lost = processPayment("lost", 1);
+        output.truncateTo(outputOffset);
+        runUntilHalt(HaltCause.LostResults.class);
+
+        runWithCrashes(Recovery::resumeTasks);
+
+        assertThat(runWorker()).isEqualTo(lost);
+        assertNextTotal(101);
+    }
+
+    @Test @KnownBug("results of the first commit") void resultsOfTheFirstCommitAreWrittenAgain() {
+List<String> lost = readResults(0);
+output.truncateTo(0);
+runUntilHalt(HaltCause.LostResults.class);
+
+acceptedHashes.add(requireAcceptance().computeHash());
+runWithCrashes(Recovery::resumeTasks);
+
+assertThat(runWorker()).as("results of the first commit").isEqualTo(lost);
+    }
+
+    @Test
+    void laterResultsRepeatOnlyAfterTheHashOfTheirPlanIsAccepted() {
+        long inputOffset = getInputEnd();
+        List<String> expected = loseResultBeforeALaterOne();
+        long changelogEnd = changelog.getOffsets().end();
+
+        acceptedHashes.add("0123456789abcdef");
+        Plan plan = requireAcceptance();
+        assertLoss(plan, Loss.Kind.REPEATED_RESULTS, inputOffset, inputOffset + 2);
+        assertThat(changelog.getOffsets().end()).isEqualTo(changelogEnd);
+        appendPayment("third", 100);
+        runFor(60_000);
+        acceptedHashes.add(plan.computeHash());
+        runWithCrashes(Recovery::resumeTasks);
+
+        assertThat(runWorker())
+                .hasSize(3)
+                .startsWith(expected.toArray(String[]::new))
+                .last()
+                .asString()
+                .contains("\"total_minor\":111,");
+    }
+
+    @Test
+    void acceptedHashDoesNotCoverAnotherLoss() {
+        loseResultBeforeALaterOne();
+        acceptedHashes.add(requireAcceptance().computeHash());
+
+        environment.getPartition(input, 0).deleteBefore(getInputEnd());
+
+        assertThat(requireAcceptance().computeHash()).isNotIn(acceptedHashes);
+    }
+
+    @Test
+    void lostResultsWhoseInputHasExpiredStayMissingAfterAcceptance() {
+        long inputOffset = getInputEnd();
+        long outputOffset = output.getOffsets().end();
+        processPayment("lost", 1);
+        output.truncateTo(outputOffset);
+        environment.getPartition(input, 0).deleteBefore(getInputEnd());
+        runUntilHalt(HaltCause.LostResults.class);
+
+        acceptLoss(Loss.Kind.MISSING_RESULTS, inputOffset, inputOffset + 1);
+
+        assertNextTotal(101);
+    }
+
+    @Test
+    void partlyLostTransactionIsAbortedAndWrittenAgain() {
+        long outputOffset = output.getOffsets().end();
+        appendPayment("kept", 1);
+        List<String> expected = processPayment("lost", 10);
+        output.truncateTo(outputOffset + 1);
+        runUntilHalt(HaltCause.LostResults.class);
+
+        runWithCrashes(Recovery::resumeTasks);
+        runWorker();
+
+        assertThat(readResults(outputOffset)).isEqualTo(expected);
+        assertNextTotal(111);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hangingOutputTransactionWithoutItsCommitIsAborted(boolean isTransactionalIdLost) {
+        StateDisk older = machine.getDisk().copy(2);
+        long groupEnd = environment.cluster().getOffsetLog().getEndOffset();
+        long outputOffset = output.getOffsets().end();
+        List<String> expected = processPayment("hanging", 1);
+        var unused = output.loseLastMarker();
+        changelog.truncateTo(keptEndOffset);
+        environment.cluster().getOffsetLog().truncateTo(groupEnd);
+        machine.replaceDisk(older);
+        if (isTransactionalIdLost) {
+            environment.cluster().expireTransactionalIds();
+        }
+        runUntilHalt(HaltCause.OpenTransaction.class);
+
+        runWithCrashes(Recovery::resumeTasks);
+        runWorker();
+
+        assertThat(readResults(outputOffset)).isEqualTo(expected);
+        assertNextTotal(101);
+    }
+
+    @Test
+    void lostChangelogMarkerIsNamedByResumeAndRepairedByTheDefaultPlan() {
+        processPayment("first", 1);
+        var unused = changelog.loseLastMarker();
+        runUntilHalt(HaltCause.OpenTransaction.class);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContainingAll(changelog.getName() + " has lost the marker", "recover apply");
+        recoverDiskAndResume();
+
+        assertNextTotal(101);
+    }
+
+    @Test
+    void lostCommitsAreRestoredFromTheDisk() {
+        processPayment("first", 1);
+        changelog.truncateTo(keptEndOffset);
+        runUntilHalt(HaltCause.LostCommits.class);
+
+        recoverDiskAndResume();
+
+        assertNextTotal(101);
+    }
+
+    @Test
+    void recreatedChangelogNeedsADiskOrAnAcceptance() {
+        processPayment("first", 1);
+        recreateTopic(changelog.getName().topic());
+
+        assertThat(requireAcceptance().losses()).extracting(Loss::kind).contains(Loss.Kind.REPEATED_RESULTS);
+        recoverDiskAndResume();
+
+        assertNextTotal(101);
+    }
+
+    @Test
+    void expiredInputIsPrintedBeforeItIsSkipped() {
+        long inputOffset = getInputEnd();
+        appendPayment("expired", 1);
+        environment.getPartition(input, 0).deleteBefore(getInputEnd());
+        runUntilHalt(HaltCause.class);
+
+        acceptLoss(Loss.Kind.MISSING_RESULTS, inputOffset, inputOffset + 1);
+
+        assertNextTotal(100);
+    }
+
+    /** Returns both results. Another producer refills the lost offsets, so that the owner commits again before its audit. */
+    private List<String> loseResultBeforeALaterOne() {
+        long outputOffset = output.getOffsets().end();
+        appendPayment("lost", 1);
+        machine.setEnabled(true);
+        runFor(20_000);
+        List<String> results = new ArrayList<>(readResults(outputOffset));
+        output.truncateTo(outputOffset);
+        for (int index = 0; index < 10; index++) {
+            environment.cluster().append(new ProducerRecord<>(output.getName().topic(), 0, null, new byte[1]));
+        }
+        results.addAll(processPayment("later", 10));
+        assertThat(results).hasSize(2);
+        runUntilHalt(HaltCause.LostResults.class);
+        return results;
+    }
+
+    private List<String> processPayment(String id, long amountMinor) {
+        appendPayment(id, amountMinor);
+        return runWorker();
+    }
+
+    private List<String> readResults(long offset) {
+        return output.readCommitted(offset).stream()
+                .map(record -> new String(record.value(), UTF_8))
+                .toList();
+    }
+
+    private long getInputEnd() {
+        return environment.getPartition(input, 0).getOffsets().end();
+    }
+
+    private void runUntilHalt(Class<? extends HaltCause> expectedCause) {
+        machine.setEnabled(true);
+        runFor(70_000);
+        stopWorker();
+        assertThat(readPublishedHalt().cause()).isInstanceOf(expectedCause);
+    }
+
+    private Plan requireAcceptance() {
+        var failure = catchThrowableOfType(
+                AcceptanceRequiredException.class,
+                () -> createProcess().runCommand(acceptedHashes, Recovery::resumeTasks));
+        assertThat(failure).as("the request for an acceptance").isNotNull();
+        return failure.getPlan();
+    }
+
+    private void acceptLoss(Loss.Kind kind, long startOffset, long endOffset) {
+        Plan plan = requireAcceptance();
+        assertLoss(plan, kind, startOffset, endOffset);
+        acceptedHashes.add(plan.computeHash());
+        runWithCrashes(Recovery::resumeTasks);
+    }
+
+    private void assertLoss(Plan plan, Loss.Kind kind, long startOffset, long endOffset) {
+        assertThat(plan.losses())
+                .singleElement()
+                .extracting(Loss::kind, Loss::inputs)
+                .containsExactly(kind, List.of(new InputRange(input, 0, startOffset, endOffset)));
+    }
+
+    private void recoverDiskAndResume() {
+        runWithCrashes(recovery ->
+                assertThat(recovery.recoverDisk(StateDisk.DIRECTORY)).isTrue());
+        runWithCrashes(Recovery::resumeTasks);
+    }
+
+    private void runWithCrashes(Consumer<Recovery> command) {
+        RecoverProcess process;
+        do {
+            process = createProcess();
+            process.scheduleCrash();
+        } while (!process.runCommand(acceptedHashes, command));
+    }
+
+    private RecoverProcess createProcess() {
+        return new RecoverProcess(environment, fleet, history, machine.getDisk());
+    }
+}
