@@ -9,7 +9,6 @@ import dev.attest.api.Partitioner;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 import dev.attest.control.ControlRecord;
-import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
@@ -54,11 +53,10 @@ class StageRewindTest {
         List<String> expected = new ArrayList<>(List.of("a", "b"));
         expected.addAll(deployment.readValues(topic, PARTITION));
         assertThat(expected).hasSizeGreaterThan(2);
-        try (DamagedLog log = new DamagedLog(new LogOnlyRecovery(deployment), false)) {
-            MoveInput.movePositions(
-                    log, List.of(PARTITION), Map.of(topic, startOffset), false, new ResultPolicy(true, false, false));
-            Resume.clearHalts(log, List.of(PARTITION), ResultPolicy.EXACT);
-        }
+        LogOnlyRecovery recovery = new LogOnlyRecovery(deployment);
+        recovery.applyAction(log -> MoveInput.movePositions(
+                log, List.of(PARTITION), Map.of(topic, startOffset), false, new ResultPolicy(true, false, false)));
+        recovery.applyAction(log -> Resume.clearHalts(log, List.of(PARTITION), ResultPolicy.EXACT));
         deployment.deploy(APPLICATION, 0);
         sendValue("c", 30);
         expected.add("c");

@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.faults.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
@@ -40,15 +40,17 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         assertNextTotal(101);
     }
 
-    @Test @KnownBug("results of the first commit") void resultsOfTheFirstCommitAreWrittenAgain() {
-List<String> lost = readResults(0);
-output.truncateTo(0);
-runUntilHalt(HaltCause.LostResults.class);
+    @Test
+    @KnownBug("results of the first commit")
+    void resultsOfTheFirstCommitAreWrittenAgain() {
+        List<String> lost = readResults(0);
+        output.truncateTo(0);
+        runUntilHalt(HaltCause.LostResults.class);
 
-acceptedHashes.add(requireAcceptance().computeHash());
-runWithCrashes(Recovery::resumeTasks);
+        acceptedHashes.add(requireAcceptance().computeHash());
+        runWithCrashes(Recovery::resumeTasks);
 
-assertThat(runWorker()).as("results of the first commit").isEqualTo(lost);
+        assertThat(runWorker()).as("results of the first commit").isEqualTo(lost);
     }
 
     @Test

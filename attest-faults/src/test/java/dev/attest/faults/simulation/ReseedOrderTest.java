@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.store.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.FeatureLevel;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,13 +27,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits with equal positions and stream time, like those that only fire timers or process buffered stage records. */
 class ReseedOrderTest extends RecoveryTestBase {
-private static final String WITHOUT_TIMELINES = "without-timelines";
+    private static final String WITHOUT_TIMELINES = "without-timelines";
 
-private boolean hasTimelines;
+    private boolean hasTimelines;
 
-@RegisterExtension final BeforeEachCallback levelSelector = context -> hasTimelines = !context.getTags().contains(WITHOUT_TIMELINES);
+    @RegisterExtension
+    final BeforeEachCallback levelSelector =
+            context -> hasTimelines = !context.getTags().contains(WITHOUT_TIMELINES);
 
-@Override FeatureLevel getMaxFeatureLevel() { return hasTimelines ? FeatureLevel.LATEST : FeatureLevel.LEVEL_3; }
+    @Override
+    FeatureLevel getMaxFeatureLevel() {
+        return hasTimelines ? FeatureLevel.LATEST : FeatureLevel.LEVEL_3;
+    }
 
     private static final String VERSION_ATTRIBUTE = "state-version";
 
@@ -77,7 +82,8 @@ private boolean hasTimelines;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @Tag(WITHOUT_TIMELINES) void changelogsWithoutAKnownOrderAreRefused(boolean isNewestFirst) {
+    @Tag(WITHOUT_TIMELINES)
+    void changelogsWithoutAKnownOrderAreRefused(boolean isNewestFirst) {
         StateDisk staleDisk = commitVersionToNewChangelog();
         recreateTopic(environment.getTopics().getControl().topic());
         recreateChangelog();
@@ -88,17 +94,20 @@ private boolean hasTimelines;
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void descendantWinsAfterTheLossOfBothTopics(boolean isNewestFirst) {
- StateDisk staleDisk = commitVersionToNewChangelog();
- recreateTopic(environment.getTopics().getControl().topic());
- recreateChangelog();
+        StateDisk staleDisk = commitVersionToNewChangelog();
+        recreateTopic(environment.getTopics().getControl().topic());
+        recreateChangelog();
 
- runAction(isNewestFirst ? machine.getDisk() : staleDisk, RecoveryTestBase::reseedTask);
- runAction(isNewestFirst ? staleDisk : machine.getDisk(), RecoveryTestBase::reseedTask);
+        runAction(isNewestFirst ? machine.getDisk() : staleDisk, RecoveryTestBase::reseedTask);
+        runAction(isNewestFirst ? staleDisk : machine.getDisk(), RecoveryTestBase::reseedTask);
 
- assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
-}
+        assertThat(readLastCommit().progress().attributes()).containsEntry(VERSION_ATTRIBUTE, "1");
+    }
 
-@ParameterizedTest @ValueSource(booleans = {false, true}) @Tag(WITHOUT_TIMELINES) void sequenceNumbersOfTwoHistoriesAreRefused(boolean isNewestFirst) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag(WITHOUT_TIMELINES)
+    void sequenceNumbersOfTwoHistoriesAreRefused(boolean isNewestFirst) {
         StateDisk staleDisk = machine.getDisk().copy(2);
         CommitHeader stale = readDiskCommit();
         loseHalfOfTheChangelog();
