@@ -89,7 +89,7 @@ public final class TaskAudit {
     private boolean mayHaveOrphans;
     private long changelogEnd;
     private long checkpointPosition = -1;
-    private long firstNeededOffset;
+    private @Nullable CommitPoint auditedCommit;
     private long nextRoundMs;
     private long sealedCount;
     private long confirmedCount;
@@ -319,8 +319,7 @@ public final class TaskAudit {
         var currentEpochs = fetchEpochs(scheduling.getNowMs() - TICK_MS);
         round = outputs.loadHistory(createHistory(barrierOffset)).thenCompose(loaded -> {
             TaskHistory history = createHistory(changelogEnd);
-            long rebuildOffset =
-                    lastCommit == null ? 0 : lastCommit.header().rebuildStart().offset();
+            CommitPoint coveredCommit = lastCommit;
             return outputs.auditPartitions(history, markerDeadlineMs).thenCompose(unaudited -> {
                 findBlockedOutput();
                 if (!unaudited.isEmpty()) {
@@ -334,7 +333,7 @@ public final class TaskAudit {
                 long awaitedCount = sealedCount;
                 return reader.waitUntil(() -> confirmedCount >= awaitedCount && currentEpochs.isDone())
                         .thenCompose(confirmed -> appendCheckpoint(history))
-                        .thenAccept(isStored -> firstNeededOffset = isStored ? rebuildOffset : firstNeededOffset);
+                        .thenAccept(isStored -> auditedCommit = isStored ? coveredCommit : auditedCommit);
             });
         });
     }
@@ -421,6 +420,22 @@ public final class TaskAudit {
 
     /** Returns the changelog offset from which the next audit needs the records. */
     public long getFirstNeededOffset() {
-        return writablePartitions.isEmpty() ? Long.MAX_VALUE : firstNeededOffset;
+        if (writablePartitions.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        return auditedCommit == null ? 0 : auditedCommit.header().rebuildStart().offset();
+    }
+
+    /** Returns the changelog offset of the last commit whose results this owner has audited, or -1. */
+    public long getAuditedOffset() {
+        if (writablePartitions.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        return auditedCommit == null ? -1 : auditedCommit.offset();
+    }
+
+    /** Makes the next round start as soon as no other is in progress. */
+    public void requestRound() {
+        nextRoundMs = Math.min(nextRoundMs, scheduling.getNowMs());
     }
 }
