@@ -1,4 +1,7 @@
 package dev.attest.faults.simulation;
+import dev.attest.testkit.simulation.Scheduler;
+import java.util.function.Function;
+import java.util.List;
 
 import dev.attest.faults.simulation.history.Coverage;
 import java.time.Duration;
@@ -29,8 +32,17 @@ public final class Campaign implements Callable<Integer> {
     @Option(names = "--first-seed", description = "The first seed of a campaign (default: ${DEFAULT-VALUE}).")
     private long firstSeed = 1;
 
-    @Option(names = "--damage", description = "End every run with this damage to the log: ${COMPLETION-CANDIDATES}.")
-    private @Nullable LogDamage damage;
+    @Option(
+            names = "--damage",
+            paramLabel = "REGEX",
+            description = "Give every run damage of the kinds that match, such as '.*' or 'TRUNCATE_(OUTPUT|CHANGELOG)'.")
+    private @Nullable String damageRegex;
+
+    @Option(names = "--checkpointed", description = "Apply all kinds of --damage once, when every disk has every last commit.")
+    private boolean isCheckpointed;
+
+    @Option(names = "--until-halt", description = "End each run with --damage at its first halt, without a recovery.")
+    private boolean endsAtHalt;
 
     @Option(
             names = "--event-time",
@@ -64,14 +76,17 @@ public final class Campaign implements Callable<Integer> {
         Campaign campaign = new Campaign();
         campaign.firstSeed = firstSeed;
         campaign.seedCount = seedCount;
-        return campaign.runCampaign();
+        return campaign.runAllSeeds();
+    }
+
+    /** Runs the campaign that the command line {@code arguments} describe. */
+    static Result runCampaign(String... arguments) {
+        return CommandLine.populateCommand(new Campaign(), arguments).runAllSeeds();
     }
 
     /** Like {@link #runSeeds}, with {@code --event-time}. */
     static Result runRandomJobs(long firstSeed, long seedCount) {
-        return CommandLine.populateCommand(
-                        new Campaign(), "--event-time", "--first-seed=" + firstSeed, "--seeds=" + seedCount)
-                .runCampaign();
+        return runCampaign("--event-time", "--first-seed=" + firstSeed, "--seeds=" + seedCount);
     }
 
     @Override
@@ -83,7 +98,7 @@ public final class Campaign implements Callable<Integer> {
             return 0;
         }
         long startNs = System.nanoTime();
-        Result result = runCampaign();
+        Result result = runAllSeeds();
         result.coverage()
                 .getCounts()
                 .forEach((name, count) -> System.out.printf(Locale.ROOT, "%,15d  %s%n", count, name));
@@ -99,10 +114,21 @@ public final class Campaign implements Callable<Integer> {
     private Coverage runSimulation(long currentSeed, @Nullable Consumer<String> trace) {
         return runsRandomJobs
                 ? new RandomJobSimulation(currentSeed, trace).run()
-                : new Simulation(currentSeed, damage, trace).run();
+                : new Simulation(currentSeed, createDamageSource(), trace).run();
     }
 
-    private Result runCampaign() {
+    private @Nullable Function<Scheduler, DamageProfile> createDamageSource() {
+        if (damageRegex == null) {
+            return null;
+        }
+        List<Damage> kinds = Damage.selectKinds(damageRegex);
+        return random -> {
+            DamageProfile profile = isCheckpointed ? DamageProfile.drawCheckpointed(random, kinds) : DamageProfile.draw(random, kinds);
+            return endsAtHalt ? profile.withoutOperator() : profile;
+        };
+    }
+
+    private Result runAllSeeds() {
         Result result = new Result(new Coverage(), new TreeMap<>());
         AtomicLong startedCount = new AtomicLong();
         Runnable loop = () -> {

@@ -1,4 +1,5 @@
 package dev.attest.faults.simulation;
+import dev.attest.store.CommitPoint;
 
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Topics;
@@ -24,6 +25,11 @@ record Environment(
         return getTopics().inputs().stream()
                 .filter(topic -> !getTopics().managed().contains(topic))
                 .toList();
+    }
+
+    /** Returns whether the task's changelog starts early enough to rebuild {@code commit}. */
+    boolean hasRebuildStart(int task, CommitPoint commit) {
+        return commit.header().rebuildStart().offset() >= getPartition(getTopics().getChangelog(), task).getOffsets().start();
     }
 
     long drawSeed() {

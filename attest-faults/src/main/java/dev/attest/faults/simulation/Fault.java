@@ -70,6 +70,11 @@ enum Fault {
         return keepsEvidence;
     }
 
+    /** Returns false for faults that halt tasks themselves, or that rely on the changelog's offsets. */
+    boolean combinesWithDamage() {
+        return this != QUERIES && this != OPEN_CHANGELOG_TRANSACTION && this != FOREIGN_DISK;
+    }
+
     void inject(Injectors injectors, Machine machine) {
         action.accept(injectors, machine);
     }

@@ -94,8 +94,11 @@ final class FaultSchedule {
         injectLater(scheduler.getRandom().nextLong(maxGapMs), () -> {
             Fault fault = scheduler.drawElement(weighted);
             Machine machine = scheduler.drawElement(fleet.listEnabled());
-            environment.recorder().note("fault: " + fault, machine.toString());
-            fault.inject(injectors, machine);
+            List<String> topics = environment.getTopics().listAll();
+            if (environment.cluster().describeTopics(topics).topics().keySet().containsAll(topics)) {
+                environment.recorder().note("fault: " + fault, machine.toString());
+                fault.inject(injectors, machine);
+            }
             scheduleFault(weighted, injectors);
         });
     }

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.worker.WorkerStatus;
@@ -46,6 +47,12 @@ record Fleet(List<Machine> machines) {
         return listCopies(partition).stream()
                 .filter(copy -> copy.phase() == phase)
                 .count();
+    }
+
+    boolean hasStall(Stall.Cause cause) {
+        return listStatuses().stream()
+                .flatMap(status -> status.report().copies().stream())
+                .anyMatch(copy -> copy.stall() != null && copy.stall().cause() == cause);
     }
 
     /** Returns each worker's phases, for a failure message. */

@@ -1,4 +1,5 @@
 package dev.attest.faults.simulation;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.testkit.simulation.Scheduler;
@@ -64,7 +65,20 @@ final class InputProducer {
         });
     }
 
+    private void appendImport(PaymentsWorkload payments) {
+        ProducerRecord<byte[], byte[]> batch = payments.createImport(environment.drawPartition());
+        if (!environment.cluster().describeTopics(List.of(batch.topic())).topics().isEmpty()) {
+            environment.cluster().append(batch);
+            environment.recorder().note("import appended", "");
+        }
+    }
+
     private void appendBurst() {
+        DamageProfile damage = environment.scenario().damage();
+        if (damage != null && damage.hasImports() && environment.workload() instanceof PaymentsWorkload payments && scheduler.drawChance(0.3)) {
+            appendImport(payments);
+            return;
+        }
         List<ProducerRecord<byte[], byte[]>> records = Stream.generate(
                         () -> createInput(Math.min(environment.drawPartition(), environment.drawPartition())))
                 .limit(1 + scheduler.drawLogUniform(environment.scenario().maxBurstSize()))

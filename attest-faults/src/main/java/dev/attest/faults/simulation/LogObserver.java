@@ -1,4 +1,7 @@
 package dev.attest.faults.simulation;
+import dev.attest.store.commit.EncodedCommitRecord;
+import java.util.HashSet;
+import java.util.Set;
 
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
@@ -29,14 +32,14 @@ final class LogObserver implements SimulatedCluster.Listener {
     private final Environment environment;
     private final History history;
     private final TornShares tornShares;
-    private final Map<Integer, CommitRecordDecoder> decoders = new HashMap<>();
+    private final ForkDecoder decoder = new ForkDecoder();
     private FeatureLevel featureLevel = FeatureLevel.MINIMUM;
     private boolean hasTransaction;
 
     LogObserver(Environment environment, History history) {
         this.environment = environment;
         this.history = history;
-        tornShares = new TornShares(environment);
+        tornShares = new TornShares(environment, history);
     }
 
     @Override
@@ -56,7 +59,7 @@ final class LogObserver implements SimulatedCluster.Listener {
         Topics topics = environment.getTopics();
         try {
             if (sessionId != null) {
-                recordTransaction(sessionId, tornShares.addTransaction(records, isCommitted));
+                recordTransaction(sessionId, tornShares.addTransaction(sessionId, records, isCommitted));
                 hasTransaction = true;
             }
             for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -86,7 +89,7 @@ final class LogObserver implements SimulatedCluster.Listener {
                             "");
         }
         if (value instanceof ControlRecord.Claim claim) {
-            history.addSession(claim.sessionId());
+            history.addSession(claim.sessionId(), claim.worker());
         }
         if (!(value instanceof ControlRecord.LeaderHeartbeatRecord)) {
             String key = new String(record.key(), StandardCharsets.UTF_8);
@@ -95,17 +98,25 @@ final class LogObserver implements SimulatedCluster.Listener {
     }
 
     private void recordTransaction(UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records) {
+        SortedMap<Integer, List<CommitPoint>> operatorCommits = new TreeMap<>();
+        Set<Integer> resetPartitions = new HashSet<>(); Set<Integer> repeatedPartitions = new HashSet<>();
         SortedMap<Integer, CommitPoint> commits = new TreeMap<>();
         Map<Integer, List<ConsumerRecord<byte[], byte[]>>> outputs = new HashMap<>();
         for (ConsumerRecord<byte[], byte[]> record : records) {
             if (record.topic().equals(environment.getTopics().getChangelog())) {
-                CommitRecordDecoder.Decoded decoded = decoders.computeIfAbsent(
-                                record.partition(), key -> new CommitRecordDecoder())
-                        .addPart(record.offset(), record.value());
+                CommitRecordDecoder.Decoded decoded = decoder.addPart(record);
                 if (decoded != null) {
                     CommitPoint commit = new CommitPoint(decoded.record().getHeader(), decoded.offset());
-                    if (history.isOperatorSession(sessionId)) {
-                        history.addOperatorCommit(record.partition(), commit);
+                    if (history.addRepeatedCommit(record.partition(), commit)) {
+                        repeatedPartitions.add(record.partition());
+                        continue;
+                    }
+                    // An operator's repair commits the record of a worker.
+                    if (history.isOperatorSession(commit.header().sessionId())) {
+                        operatorCommits.computeIfAbsent(record.partition(), key -> new ArrayList<>()).add(commit);
+                        if (decoded.record() instanceof EncodedCommitRecord encoded && encoded.isReset()) {
+                            resetPartitions.add(record.partition());
+                        }
                         continue;
                     }
                     Invariant.require(
@@ -117,12 +128,14 @@ final class LogObserver implements SimulatedCluster.Listener {
                         .add(record);
             }
         }
+        outputs.keySet().removeAll(repeatedPartitions);
+ operatorCommits.forEach((partition, own) -> history.addOperatorCommits(partition, own, resetPartitions.contains(partition)));
         Invariant.require(
                 commits.keySet().containsAll(outputs.keySet()),
                 () -> "a transaction has outputs of tasks " + outputs.keySet() + " but commit records of "
                         + commits.keySet());
         commits.forEach((partition, commit) -> environment
                 .recorder()
-                .record(new Event.Committed(partition, commit, outputs.getOrDefault(partition, List.of()))));
+                .record(new Event.Committed(partition, commit, outputs.getOrDefault(partition, List.of()), tornShares.getAuthor(partition))));
     }
 }

@@ -122,12 +122,16 @@ record NetworkFaults(Environment environment, Fleet fleet, FaultSchedule schedul
     void tearTransactions() {
         SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();
         for (int count = getScheduler().getRandom().nextInt(1, 4); count > 0; count--) {
-            long salt = environment.drawSeed();
-            transactionLog.tearTransaction(new SimulatedTransactionLog.Conflict(
-                    getScheduler().drawChance(0.5),
-                    partition -> new SplittableRandom(salt + partition.hashCode()).nextBoolean()));
+            transactionLog.tearTransaction(drawConflict(environment));
         }
         schedule.undoLater(transactionLog::cancelTears);
+    }
+
+    static SimulatedTransactionLog.Conflict drawConflict(Environment environment) {
+        long salt = environment.drawSeed();
+        return new SimulatedTransactionLog.Conflict(
+                environment.scheduler().drawChance(0.5),
+                partition -> new SplittableRandom(salt + partition.hashCode()).nextBoolean());
     }
 
     /** Holds the last stable offset of a changelog partition below later commits. */

@@ -19,6 +19,7 @@ final class Recorder {
     private final Coverage coverage;
     private final @Nullable Consumer<String> trace;
     private final List<Invariant> invariants = new ArrayList<>();
+    private final List<String> damageKinds = new ArrayList<>();
     private @Nullable AssertionError violation;
 
     Recorder(Scheduler scheduler, Coverage coverage, @Nullable Consumer<String> trace) {
@@ -40,6 +41,9 @@ final class Recorder {
             trace.accept(scheduler.getMonotonicMs() + " " + event);
         }
         coverage.addEvent(event);
+        if (event instanceof Event.LogDamaged damaged) {
+            damageKinds.add(damaged.kind());
+        }
         for (Invariant invariant : invariants) {
             try {
                 invariant.check(event);
@@ -59,7 +63,7 @@ final class Recorder {
     void recordViolation(String propertyName, String detail, @Nullable Throwable cause) {
         if (violation == null) {
             violation =
-                    new AssertionError(propertyName + " at " + scheduler.getMonotonicMs() + " ms: " + detail, cause);
+                    new AssertionError(propertyName + " at " + scheduler.getMonotonicMs() + " ms" + (damageKinds.isEmpty() ? "" : " after " + damageKinds.stream().distinct().toList()) + ": " + detail, cause);
         }
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxThreadDelayMs the longest time for which a runnable thread waits for a processor
  * @param maxJobDelayMs the longest time for which a background job of the store waits
  * @param eventTimeRate the event time that passes per unit of virtual time
- * @param logDamage the damage that ends the run, or null for a run that ends with full recovery
+ * @param damage null for a run on an intact log
  */
 record Scenario(
         int taskCount,
@@ -39,29 +39,28 @@ record Scenario(
         long meanFaultGapMs,
         long maxFaultDurationMs,
         List<Fault> faults,
-        @Nullable LogDamage logDamage) {
+        @Nullable DamageProfile damage) {
     static final int MAX_WORKER_COUNT = 6;
 
     static Scenario draw(Scheduler scheduler, int minTaskCount) {
-        return draw(
-                scheduler,
-                scheduler.drawChance(0.15) ? scheduler.drawElement(List.of(LogDamage.values())) : null,
-                minTaskCount);
+        return draw(scheduler, null, minTaskCount);
     }
 
-    static Scenario draw(Scheduler scheduler, @Nullable LogDamage logDamage, int minTaskCount) {
+    /** A run with damage is short and small, so that a campaign covers many combinations. */
+    static Scenario draw(Scheduler scheduler, @Nullable DamageProfile damage, int minTaskCount) {
+        boolean isCheckpointed = damage != null && damage.isCheckpointed();
         SplittableRandom random = scheduler.getRandom();
-        int workerCount = random.nextInt(1, 5);
-        double faultProbability = random.nextDouble(0.1, 0.9);
+        int workerCount = random.nextInt(1, damage == null ? 5 : 4);
+        double faultProbability = damage != null && scheduler.drawChance(0.3) ? 0 : random.nextDouble(0.1, 0.9);
         List<Fault> faults = Stream.of(Fault.values())
                 .filter(fault -> scheduler.drawChance(faultProbability) || fault == Fault.CRASH_AFTER_TRANSITION)
-                .filter(fault -> logDamage == null || fault.keepsEvidence())
+                .filter(fault -> isCheckpointed ? fault.keepsEvidence() : damage == null || fault.combinesWithDamage())
                 .toList();
         return new Scenario(
-                Math.max(minTaskCount, random.nextInt(1, scheduler.drawChance(0.05) ? 25 : 7)),
+                Math.max(minTaskCount, random.nextInt(1, damage != null ? 5 : scheduler.drawChance(0.05) ? 25 : 7)),
                 workerCount,
                 random.nextInt(3),
-                drawSettings(scheduler, logDamage == null ? random.nextInt(3) : workerCount - 1),
+                drawSettings(scheduler, isCheckpointed ? workerCount - 1 : random.nextInt(3), damage),
                 drawStoreOptions(scheduler),
                 scheduler.drawElement(List.of(600, 2_000, 1 << 20)),
                 scheduler.drawElement(List.of(0L, 2L, 10L, 30L)),
@@ -72,11 +71,11 @@ record Scenario(
                 scheduler.drawElement(List.of(100L, 300L, 1_000L)),
                 scheduler.drawChance(0.03) ? 500 : 30,
                 scheduler.drawElement(List.of(1L, 1L, 5L, 30L)),
-                random.nextLong(5_000, 80_000),
+                damage == null ? random.nextLong(5_000, 80_000) : random.nextLong(2_000, 10_000),
                 scheduler.drawElement(List.of(100L, 300L, 600L, 1_500L)),
                 scheduler.drawElement(List.of(300L, 3_000L, 15_000L)),
                 faults,
-                logDamage);
+                damage);
     }
 
     /** A run that begins at the minimum feature level is upgraded by the restarts after a third of its fault period. */
@@ -102,7 +101,7 @@ record Scenario(
         return faults.isEmpty() ? TransferSettings.DEFAULT : new TransferSettings(20_000, 0);
     }
 
-    private static WorkerSettings drawSettings(Scheduler scheduler, int standbyCount) {
+    private static WorkerSettings drawSettings(Scheduler scheduler, int standbyCount, @Nullable DamageProfile damage) {
         long heartbeatIntervalMs = scheduler.drawElement(List.of(100L, 200L));
         return new WorkerSettings(
                 Workload.APPLICATION_ID,
@@ -117,8 +116,9 @@ record Scenario(
                 scheduler.drawElement(List.of(90L, 300L, 300L, 1_000L)),
                 scheduler.drawElement(List.of(3_000L, 10_000L)),
                 scheduler.drawElement(List.of(0L, 500L, 5_000L, 3_600_000L)),
-                scheduler.drawElement(List.of(1_000L, 30_000L)),
-                scheduler.drawElement(List.of(FeatureLevel.MINIMUM, FeatureLevel.LATEST)));
+                scheduler.drawElement(List.of(1_000L, damage == null ? 30_000L : 8_000L)),
+                // Only the latest level records the history that shows lost results.
+                damage != null && !damage.keepsStateAndResults() ? FeatureLevel.LATEST : scheduler.drawElement(List.of(FeatureLevel.MINIMUM, FeatureLevel.LATEST)));
     }
 
     private static StoreOptions drawStoreOptions(Scheduler scheduler) {

@@ -1,4 +1,5 @@
 package dev.attest.faults.simulation;
+import dev.attest.faults.simulation.invariant.HaltNamesTheDamage;
 
 import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.history.Event;
@@ -16,7 +17,6 @@ import dev.attest.faults.simulation.invariant.IntactDiskIsNotRebuilt;
 import dev.attest.faults.simulation.invariant.OldInstanceNeverCommits;
 import dev.attest.faults.simulation.invariant.OutputsAreOrdered;
 import dev.attest.faults.simulation.invariant.ReadsSeeCommittedState;
-import dev.attest.faults.simulation.invariant.RunbookEndsTheHalt;
 import dev.attest.faults.simulation.invariant.StoreReceivesOnlyCommittedRecords;
 import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
 import dev.attest.faults.simulation.workload.EventTimeWorkload;
@@ -45,8 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run of production workers under the faults that a seed selects. Invariants are checked after every event. The run
- * ends with a recovery that must complete, or with damage to the log that must halt the affected tasks until an
- * operator has followed the runbook.
+ * ends with a recovery that must complete, or is a {@link DamageRun}.
  */
 public final class Simulation {
 
@@ -82,23 +81,24 @@ public final class Simulation {
     private long lastPlacementChangeMs;
     private long lastApplyMs;
     private boolean hasHaltedCopy;
+    private boolean areFaultsStarted;
 
     /** {@code trace} receives one line per event. */
     public Simulation(long seed, @Nullable Consumer<String> trace) {
         this(seed, null, trace);
     }
 
-    /** Unless {@code damage} is null, it replaces the seed's choice. */
-    Simulation(long seed, @Nullable LogDamage damage, @Nullable Consumer<String> trace) {
-        this(seed, damage, 1, trace);
+    /** Unless {@code drawDamage} is null, it replaces the seed's choice. */
+    Simulation(long seed, @Nullable Function<Scheduler, DamageProfile> drawDamage, @Nullable Consumer<String> trace) {
+        this(seed, drawDamage, 1, trace);
     }
 
-    Simulation(long seed, @Nullable LogDamage damage, int minTaskCount, @Nullable Consumer<String> trace) {
+    Simulation(long seed, @Nullable Function<Scheduler, DamageProfile> drawDamage, int minTaskCount, @Nullable Consumer<String> trace) {
         this(
                 seed,
-                random -> damage == null
+                random -> drawDamage == null
                         ? Scenario.draw(random, minTaskCount)
-                        : Scenario.draw(random, damage, minTaskCount),
+                        : Scenario.draw(random, drawDamage.apply(random), minTaskCount),
                 // The ordered stage of the orders needs feature level 4.
                 (random, drawn) ->
                         !drawn.settings().maxFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4) || random.drawChance(0.4)
@@ -132,7 +132,7 @@ public final class Simulation {
                 seed,
                 random -> Stream.generate(() -> Scenario.draw(random, 2))
                         .filter(drawn ->
-                                drawn.logDamage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
+                                drawn.damage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
                         .findFirst()
                         .orElseThrow(),
                 (random, drawn) -> new EventTimeWorkload(random, topology, drawn.taskCount()),
@@ -142,20 +142,15 @@ public final class Simulation {
     /** Runs to the end and returns what was reached, or throws {@link AssertionError} with the violated property. */
     public Coverage run() {
         recorder.note("runs", scenario.toString());
-        producer.start(scenario.maxInputGapMs());
-        runFaults(scenario.faults(), scenario.faultPeriodMs());
-        awaitRecovery();
-        if (scenario.logDamage() == LogDamage.CHANGELOG_TRIMMED_UNDER_OWNER) {
-            awaitRewrite(scenario.logDamage());
-            awaitRebuild();
-        } else if (scenario.logDamage() != null) {
-            awaitHalt(scenario.logDamage());
-            if (scenario.logDamage().isFollowedByRunbook()) {
-                followRunbook(scenario.logDamage());
+        if (scenario.damage() != null) {
+            new DamageRun(this, history, producer, scenario.damage()).run();
+        } else {
+            producer.start(scenario.maxInputGapMs());
+            runFaults(scenario.faults(), scenario.faultPeriodMs());
+            awaitRecovery();
+            if (scheduler.drawChance(0.5)) {
                 awaitRebuild();
             }
-        } else if (scheduler.drawChance(0.5)) {
-            awaitRebuild();
         }
         coverage.add("virtual seconds", scheduler.getMonotonicMs() / 1000);
         return coverage;
@@ -178,6 +173,11 @@ public final class Simulation {
         Topics topics = environment.getTopics();
         cluster.createTopics(topics, scenario.taskCount(), 1 << 20);
         cluster.createTopic(topics.getChangelog(), scenario.taskCount(), scenario.maxRecordBytes());
+        if (scenario.damage() != null && scenario.damage().hasSharedOutput() && environment.workload() instanceof PaymentsWorkload payments) {
+            int partitionCount = scenario.taskCount() > 1 ? scenario.taskCount() - 1 : 2;
+            payments.setOutputPartitionCount(partitionCount);
+            cluster.createTopic(topics.outputs().get(0), partitionCount, 1 << 20);
+        }
         cluster.setMaxMarkerDelayMs(scenario.maxMarkerDelayMs());
         cluster.setTransactionTimeoutMs(scenario.transactionTimeoutMs());
         cluster.setListener(logObserver);
@@ -198,8 +198,10 @@ public final class Simulation {
         recorder.addInvariant(new IdentityPrecedesClaims());
         recorder.addInvariant(new NoStallIsSilent(environment, fleet, history, UnaryOperator.identity()));
         recorder.addInvariant(new HaltsOnlyOnDamage());
-        recorder.addInvariant(new FilesSurviveLogDamage());
-        recorder.addInvariant(new RunbookEndsTheHalt());
+        recorder.addInvariant(new HaltNamesTheDamage());
+        if (scenario.damage() != null && scenario.damage().isCheckpointed()) {
+            recorder.addInvariant(new FilesSurviveLogDamage(committed -> environment.hasRebuildStart(committed.partition(), committed.commit())));
+        }
         if (environment.workload() instanceof PaymentsWorkload payments) {
             recorder.addInvariant(new DiskHoldsNoUncommittedId(history, payments, coverage));
         }
@@ -221,8 +223,21 @@ public final class Simulation {
     }
 
     void runFaults(List<Fault> enabled, long durationMs) {
-        faults.start(enabled);
+        startFaults(enabled);
         runFor(durationMs);
+        stopFaults();
+    }
+
+    /** Does nothing while faults are being injected. */
+    void startFaults(List<Fault> enabled) {
+        if (!areFaultsStarted) {
+            faults.start(enabled);
+        }
+        areFaultsStarted = true;
+    }
+
+    void stopFaults() {
+        areFaultsStarted = false;
         faults.stop();
         recorder.note("faults stopped", "");
     }
@@ -265,7 +280,7 @@ public final class Simulation {
     }
 
     /** The backlog must keep shrinking, and be gone within {@link #BACKLOG_TIMEOUT_MS}. */
-    private void awaitResults() {
+    void awaitResults() {
         producer.stop();
         producer.appendToAll();
         long deadlineMs = scheduler.getMonotonicMs() + BACKLOG_TIMEOUT_MS;
@@ -290,125 +305,10 @@ public final class Simulation {
                                 && fleet.countCopies(partition, PhaseName.STANDBY) == standbyCount);
     }
 
-    private void awaitHalt(LogDamage damage) {
-        await("CheckpointsCatchUp", RECOVERY_TIMEOUT_MS, this::isEveryCommitDurable);
-        if (!damage.isDetectedWhileRunning() || scheduler.drawChance(0.5)) {
-            fleet.crashAll(true);
-        }
-        List<Integer> partitions = damage.apply(environment, history);
-        damage.deleteCopies(environment, fleet, partitions);
-        recorder.record(new Event.LogDamaged(damage.name(), partitions));
-        producer.start(scenario.maxInputGapMs());
-        runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));
-        await("LogDamageHalts", RECOVERY_TIMEOUT_MS, () -> partitions.stream().allMatch(this::isHalted));
-        fleet.crashAll(true);
-        runFor(scenario.maxFaultDurationMs());
-        await(
-                "HaltSurvivesRestart",
-                RECOVERY_TIMEOUT_MS,
-                () -> partitions.stream().allMatch(this::isHalted));
-    }
-
-    /** The owner must write its state again, also while idle. Further faults or format version 1 can turn that into a halt. */
-    private void awaitRewrite(LogDamage damage) {
-        await("CheckpointsCatchUp", RECOVERY_TIMEOUT_MS, this::isEveryCommitDurable);
-        int partition = damage.apply(environment, history).get(0);
-        recorder.record(new Event.LogDamaged(damage.name(), List.of(partition)));
-        long logStart = environment
-                .getPartition(environment.getTopics().getChangelog(), partition)
-                .getOffsets()
-                .start();
-        BooleanSupplier isRewritten = () -> Objects.requireNonNull(history.getLastCommit(partition))
-                        .header()
-                        .rebuildStart()
-                        .offset()
-                >= logStart;
-        recorder.addInvariant(event -> {
-            if (event instanceof Event.Committed committed
-                    && committed.partition() == partition
-                    && isRewritten.getAsBoolean()) {
-                recorder.record(new Event.ChangelogRewritten(partition));
-            }
-        });
-        if (scheduler.drawChance(0.5)) {
-            producer.start(scenario.maxInputGapMs());
-        }
-        boolean hasFaults = scheduler.drawChance(0.6);
-        boolean mayHalt = hasFaults
-                || Objects.requireNonNull(history.getLastCommit(partition))
-                                .header()
-                                .getVersion()
-                        == FormatVersion.V1;
-        await(
-                "OwnerNoticesTruncation",
-                RECOVERY_TIMEOUT_MS,
-                () -> coverage.getCounts().containsKey(ProcessObserver.TRUNCATION_NOTE) || isRewritten.getAsBoolean());
-        if (hasFaults) {
-            runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));
-            runFor(RECOVERY_TIMEOUT_MS);
-        }
-        await(
-                "OwnerRewritesChangelog",
-                BACKLOG_TIMEOUT_MS,
-                () -> isRewritten.getAsBoolean() || (mayHalt && isHalted(partition)));
-        if (mayHalt && isHalted(partition)) {
-            followRunbook(damage);
-        } else {
-            awaitResults();
-            recorder.note("recovered from: " + damage, "without an operator");
-        }
-    }
-
-    /** Afterwards every retained input must get exactly one result, from the state that the earlier results imply. */
-    private void followRunbook(LogDamage damage) {
-        Operator operator = new Operator(environment, fleet, history);
-        List<Machine> enabled = fleet.listEnabled();
-        producer.stop();
-        runFor(IDLE_DELAY_MS);
-        if (operator.needsStoppedWorkers(damage)) {
-            enabled.forEach(machine -> machine.setEnabled(false));
-            fleet.listProcesses().forEach(WorkerProcess::requestStop);
-            await(
-                    "HaltedWorkersStop",
-                    RECOVERY_TIMEOUT_MS,
-                    () -> fleet.listProcesses().isEmpty());
-        }
-        try {
-            operator.followRunbook(damage);
-        } catch (RuntimeException e) {
-            recorder.recordViolation("RunbookStepsSucceed", "after " + damage + ": " + e, e);
-            recorder.throwIfViolated();
-        }
-        enabled.forEach(machine -> machine.setEnabled(true));
-        producer.start(scenario.maxInputGapMs());
-        runFaults(scenario.faults(), scheduler.drawLogUniform(scenario.faultPeriodMs()));
-        awaitResults();
-        recorder.note("recovered from: " + damage, "");
-    }
-
     void awaitRebuild() {
         recorder.note("final rebuild", "every disk is lost");
         fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed())));
         awaitResults();
-    }
-
-    private boolean isEveryCommitDurable() {
-        return fleet.listEnabled().stream()
-                .allMatch(machine -> streamPartitions().allMatch(partition -> {
-                    CommitPoint last = history.getLastCommit(partition);
-                    return last != null
-                            && machine.getDisk().durableSequences().getOrDefault(partition, 0L)
-                                    == last.header().sequence();
-                }));
-    }
-
-    /** A worker whose checks on the log fail runs no task, whether or not one is placed on it. */
-    private boolean isHalted(int partition) {
-        List<WorkerStatus> statuses = fleet.listStatuses();
-        return statuses.size() == fleet.listEnabled().size()
-                && fleet.countCopies(partition, PhaseName.RUNNING) == 0
-                && (fleet.countCopies(partition, PhaseName.HALTED) > 0
-                        || statuses.stream().allMatch(status -> status.fault() != null));
     }
 
     private IntStream streamPartitions() {
@@ -431,7 +331,7 @@ public final class Simulation {
         }
     }
 
-    private void failProperty(String propertyName, String detail) {
+    void failProperty(String propertyName, String detail) {
         recorder.recordViolation(propertyName, detail, null);
         recorder.throwIfViolated();
     }

@@ -1,4 +1,7 @@
 package dev.attest.faults.simulation;
+import dev.attest.faults.simulation.history.History;
+import java.util.Objects;
+import java.util.UUID;
 
 import dev.attest.faults.simulation.invariant.Invariant;
 import java.util.ArrayList;
@@ -19,13 +22,21 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class TornShares {
     /** {@code outputs} are all those of the first transaction, and {@code missing} the records that no repair has committed. */
-    private record Share(List<ConsumerRecord<byte[], byte[]>> outputs, Map<TopicPartition, List<String>> missing) {}
+    private record Share(UUID sessionId, List<ConsumerRecord<byte[], byte[]>> outputs, Map<TopicPartition, List<String>> missing) {}
 
     private final Environment environment;
+    private final History history;
+    private final Map<Integer, UUID> authors = new HashMap<>();
     private final Map<Integer, Share> tornShares = new HashMap<>();
 
-    TornShares(Environment environment) {
+    TornShares(Environment environment, History history) {
+        this.history = history;
         this.environment = environment;
+    }
+
+    /** Returns the session that has computed the task's last transaction, which is not the one that has repaired it. */
+    UUID getAuthor(int task) {
+        return Objects.requireNonNull(authors.get(task));
     }
 
     boolean isEmpty() {
@@ -34,7 +45,7 @@ final class TornShares {
 
     /** Returns the commit records among a transaction's {@code records} that have committed, with all their outputs. */
     List<ConsumerRecord<byte[], byte[]>> addTransaction(
-            List<ConsumerRecord<byte[], byte[]>> records, Predicate<TopicPartition> isCommitted) {
+            UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records, Predicate<TopicPartition> isCommitted) {
         Map<Integer, List<ConsumerRecord<byte[], byte[]>>> recordsByTask = records.stream()
                 .filter(record -> isOutput(record) || record.key() == null)
                 .collect(Collectors.groupingBy(
@@ -44,12 +55,12 @@ final class TornShares {
                         TreeMap::new,
                         Collectors.toList()));
         List<ConsumerRecord<byte[], byte[]>> committed = new ArrayList<>();
-        recordsByTask.forEach((task, own) -> committed.addAll(addShare(task, own, isCommitted)));
+        recordsByTask.forEach((task, own) -> committed.addAll(addShare(sessionId, task, own, isCommitted)));
         return committed;
     }
 
     private List<ConsumerRecord<byte[], byte[]>> addShare(
-            int task, List<ConsumerRecord<byte[], byte[]>> records, Predicate<TopicPartition> isCommitted) {
+            UUID sessionId, int task, List<ConsumerRecord<byte[], byte[]>> records, Predicate<TopicPartition> isCommitted) {
         Map<TopicPartition, List<String>> contents = records.stream()
                 .collect(Collectors.groupingBy(
                         TornShares::getPartition,
@@ -61,9 +72,12 @@ final class TornShares {
         Share torn = tornShares.remove(task);
         List<ConsumerRecord<byte[], byte[]>> outputs =
                 records.stream().filter(this::isOutput).toList();
-        if (torn != null) {
+        UUID author = sessionId;
+        // Damage can make the repair impossible or larger. The oracle then judges the results.
+        if (torn != null && (!history.isLogDamaged() || contents.entrySet().stream().anyMatch(torn.missing().entrySet()::contains))) {
+            author = torn.sessionId();
             Invariant.require(
-                    contents.equals(torn.missing()),
+                    history.isLogDamaged() || contents.equals(torn.missing()),
                     () -> "task " + task + " commits other records than those that were aborted in "
                             + torn.missing().keySet());
             contents.keySet()
@@ -71,9 +85,10 @@ final class TornShares {
                             environment.recorder().note("tear repaired in " + partition.topic(), "task " + task));
             outputs = torn.outputs();
         }
+        authors.put(task, author);
         contents.keySet().removeIf(isCommitted);
         if (!contents.isEmpty()) {
-            tornShares.put(task, new Share(outputs, contents));
+            tornShares.put(task, new Share(author, outputs, contents));
         }
         List<ConsumerRecord<byte[], byte[]>> parts = records.stream()
                 .filter(record -> !isOutput(record) && isCommitted.test(getPartition(record)))

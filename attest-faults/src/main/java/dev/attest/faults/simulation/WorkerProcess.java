@@ -1,4 +1,5 @@
 package dev.attest.faults.simulation;
+import dev.attest.faults.simulation.history.FetchedRecords;
 
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
@@ -263,7 +264,13 @@ final class WorkerProcess {
                         responseFilter.decorateNetwork(peers),
                         transferSettings));
         worker = started;
-        environment.recorder().note("worker started", name + " is " + started.getId());
+        // The supervisor replaces a worker that asks for it.
+        var unused = started.getRestartRequest().thenRun(() -> environment.scheduler().schedule(0, this::requestStop));
+        FetchedRecords fetchedRecords = new FetchedRecords(environment.getTopics().inputs());
+        if (environment.scenario().damage() != null) {
+            log.setFetchListener(fetchedRecords);
+        }
+        environment.recorder().record(new Event.WorkerStarted(name, started.getId(), fetchedRecords));
         for (Loop loop : started.getActors()) {
             SimulatedThread thread = addThread(
                     environment.scenario().maxThreadDelayMs(),

@@ -99,23 +99,20 @@ class InvariantTest {
     }
 
     @Test
-    void modelAcceptsOnlyTheUnchangedPositionBelowATrimmedInput() {
+    void modelRefusesAPositionThatGoesBack() {
         history.addCommit(createCommitAt(5));
-        history.retainInput("payments", 0, new OffsetRange(8, 10));
 
         assertThatCode(() -> history.addCommit(createCommitAt(5))).doesNotThrowAnyException();
-        for (long offset : new long[] {4, 6}) {
-            assertThatThrownBy(() -> history.addCommit(createCommitAt(offset)))
-                    .hasMessageContaining("goes back from 8 to " + offset);
-        }
+        assertThatThrownBy(() -> history.addCommit(createCommitAt(4))).hasMessageContaining("goes back from 5 to 4");
     }
 
-    private static Event.Committed createCommitAt(long inputOffset) {
+    private Event.Committed createCommitAt(long inputOffset) {
         InputProgress progress =
                 new InputProgress(new TreeMap<>(Map.of("payments", new InputPosition(inputOffset, 0))), 0);
-        CommitChain chain = new CommitChain(null, 0, new UUID(0, 0), 0);
+        CommitPoint last = history.getLastCommit(0);
+        CommitChain chain = new CommitChain(last == null ? null : last.header(), 0, new UUID(0, 0), 0);
         return new Event.Committed(
-                0, new CommitPoint(chain.createProgressCommit(progress).getHeader(), 0), List.of());
+                0, new CommitPoint(chain.createProgressCommit(progress).getHeader(), 0), List.of(), null);
     }
 
     @Test
@@ -138,6 +135,6 @@ class InvariantTest {
     }
 
     private static Event createCommit(long outputOffset) {
-        return new Event.Committed(0, null, List.of(new ConsumerRecord<>("totals", 0, outputOffset, null, null)));
+        return new Event.Committed(0, null, List.of(new ConsumerRecord<>("totals", 0, outputOffset, null, null)), null);
     }
 }

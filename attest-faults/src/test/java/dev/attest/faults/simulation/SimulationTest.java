@@ -58,7 +58,6 @@ class SimulationTest {
         Stream.of(Verdict.Kind.values()).forEach(kind -> expected.add("verdict: " + kind));
         Stream.of(Evidence.Kind.values()).forEach(kind -> expected.add("evidence: " + kind));
         Stream.of(Fault.values()).forEach(fault -> expected.add("fault: " + fault));
-        Stream.of(LogDamage.values()).forEach(damage -> expected.add("log damage: " + damage));
         Set<String> reached = new TreeSet<>(runSeeds(1));
         // A change to the code reshuffles every run, so the rarest cases can need further seeds.
         for (int batch = 1; batch < MAX_BATCH_COUNT && !reached.containsAll(expected); batch++) {

@@ -296,6 +296,11 @@ public final class SimulatedCluster {
         return nextProducerId++;
     }
 
+    /** Returns whether a coordinator stays in {@code PREPARE_COMMIT}, because a partition has refused its marker. */
+    public boolean hasStuckCommit() {
+        return transactionalIds.values().stream().anyMatch(TransactionalId::hasStuckCommit);
+    }
+
     boolean hasWrittenAllMarkers(long producerId) {
         return transactionalIds.values().stream()
                 .anyMatch(id -> id.getKafkaProducerId() == producerId && id.hasAllMarkers());

@@ -91,6 +91,7 @@ public final class SimulatedPartition {
     private List<Runnable> waiters = new ArrayList<>();
     private long startOffset;
     private long endOffset;
+    private long compactedEndOffset;
     private int leaderEpoch;
     private int outageCount;
 
@@ -175,6 +176,11 @@ public final class SimulatedPartition {
         startOffset = Math.max(startOffset, offset);
         entries.subList(0, findIndex(startOffset)).clear();
         notifyWaiters();
+    }
+
+    /** Returns the lowest offset at which a replica can end with these records. A shorter one is not compacted alike. */
+    public long getMinEndOffset() {
+        return Math.max(startOffset, compactedEndOffset);
     }
 
     /** Starts a new leader epoch at the log end, as an election without a loss does. */
@@ -281,6 +287,9 @@ public final class SimulatedPartition {
      */
     public void compact(long offset, long tombstoneRetentionMs) {
         List<Entry> range = entries.subList(0, findIndex(Math.min(offset, getLastStableOffset() - 1)));
+        if (!range.isEmpty()) {
+            compactedEndOffset = Math.max(compactedEndOffset, range.size() < entries.size() ? entries.get(range.size()).offset() + 1 : endOffset);
+        }
         Set<ByteBuffer> seenKeys = new HashSet<>();
         Collections.reverse(range);
         range.removeIf(entry -> {

@@ -90,6 +90,10 @@ public final class SimulatedTransaction {
         return isOpen && !isAbandoned;
     }
 
+    boolean isAbandoned() {
+        return isAbandoned;
+    }
+
     int getPartitionCount() {
         return partitions.size();
     }

@@ -79,6 +79,10 @@ final class TransactionalId {
         return metadata.transaction() == null || metadata.transaction().isComplete();
     }
 
+    boolean hasStuckCommit() {
+        return metadata.state() == TransactionState.PREPARE_COMMIT && Objects.requireNonNull(metadata.transaction()).isAbandoned();
+    }
+
     boolean hasPendingMarker(SimulatedPartition partition) {
         return metadata.transaction() != null && metadata.transaction().hasPendingMarker(partition);
     }

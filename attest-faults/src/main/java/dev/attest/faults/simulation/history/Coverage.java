@@ -41,8 +41,8 @@ public final class Coverage {
             add("verdict: " + given.verdict().kind(), 1);
         } else if (event instanceof Event.Crashed crashed) {
             add(crashed.isPowerLoss() ? "crash: power loss" : "crash: kill", 1);
-        } else if (event instanceof Event.LogDamaged damaged) {
-            add("log damage: " + damaged.kind(), 1);
+        } else if (event instanceof Event.WorkerStarted) {
+            add("worker started", 1);
         } else if (event instanceof Event.Noted noted) {
             add(noted.name(), 1);
         }

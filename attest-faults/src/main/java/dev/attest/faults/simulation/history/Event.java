@@ -1,4 +1,6 @@
 package dev.attest.faults.simulation.history;
+import dev.attest.control.WorkerId;
+import java.util.UUID;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.store.CommitHeader;
@@ -14,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Something that an invariant can judge. Each text form is the same in every run of a seed. */
 public sealed interface Event {
-    /** The brokers have decided to commit a task's share of a transaction. */
-    record Committed(int partition, CommitPoint commit, List<ConsumerRecord<byte[], byte[]>> outputs) implements Event {
+    /** The brokers have decided to commit a task's share of a transaction, which the session with {@code sessionId} has computed. */
+    record Committed(int partition, CommitPoint commit, List<ConsumerRecord<byte[], byte[]>> outputs, @Nullable UUID sessionId) implements Event {
         @Override
         public String toString() {
             CommitHeader header = commit.header();
@@ -81,17 +83,24 @@ public sealed interface Event {
         }
     }
 
-    /** The log has lost or changed confirmed data of the tasks in {@code partitions}. */
-    record LogDamaged(String kind, List<Integer> partitions) implements Event {}
+    /** The log has lost or changed confirmed data, for which the tasks in {@code partitions} may halt. */
+    record LogDamaged(String kind, String detail, List<Integer> partitions) implements Event {}
 
-    /** An output partition has lost its records from {@code offset} on. */
-    record OutputTruncated(String topic, int partition, long offset) implements Event {}
+    /** All damage of one instant has been applied. */
+    record IncidentEnded() implements Event {}
 
-    /** The operator has completed the runbook's steps up to the last one, which resumes the tasks. */
-    record LogRepaired(boolean hasNewControlTopic) implements Event {}
+    /** The operator has completed a recovery. */
+    record LogRepaired() implements Event {}
 
-    /** An owner has completed a snapshot, so the truncated changelog can rebuild the task again. */
-    record ChangelogRewritten(int partition) implements Event {}
+    /** All tasks have run with exact results after the last damage, and after a restart. */
+    record ResultsExact() implements Event {}
+
+    record WorkerStarted(String workerName, WorkerId id, FetchedRecords fetchedRecords) implements Event {
+        @Override
+        public String toString() {
+            return "WorkerStarted[" + workerName + " is " + id + "]";
+        }
+    }
 
     /** An occurrence that is only counted and traced, such as a fault. */
     record Noted(String name, String detail) implements Event {}

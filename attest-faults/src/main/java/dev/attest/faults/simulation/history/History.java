@@ -1,8 +1,11 @@
 package dev.attest.faults.simulation.history;
+import dev.attest.store.CommitHeader;
+import java.util.Comparator;
 
+import dev.attest.faults.simulation.workload.Result;
 import dev.attest.faults.simulation.workload.TaskModel;
 import dev.attest.faults.simulation.workload.Workload;
-import dev.attest.log.OffsetRange;
+import dev.attest.control.WorkerId;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;
@@ -10,10 +13,11 @@ import dev.attest.store.StateReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,101 +28,116 @@ import org.jspecify.annotations.Nullable;
 
 /** Every committed input record and every commit, kept outside the log, which truncates and can be damaged. */
 public final class History {
-    /** A commit with the inputs that it covers. */
-    private record Step(
-            CommitPoint commit,
-            SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
-            List<ConsumerRecord<byte[], byte[]>> outputs) {
-        void applyTo(TaskModel model) {
+    private static final class TaskSteps {
+        final Map<CommitHash, Step> byHash = new LinkedHashMap<>();
 
-            model.applyCommit(inputs, outputs);
+        @Nullable
+        Step first;
+
+        @Nullable
+        Step last;
+
+        /** The state after {@link #last}. */
+        TaskModel model;
+
+        TaskSteps(TaskModel model) {
+            this.model = model;
         }
     }
 
     private record CommitOffset(int partition, CommitHash hash, long offset) {}
 
+    /** One of the two highest bits marks a position of a former topic, whose successor is read from its start. */
+    private static final long MIN_FORMER_OFFSET = 1L << 61;
+
     private final Workload workload;
     private final List<String> inputTopics;
     private final Map<TopicPartition, NavigableMap<Long, ConsumerRecord<byte[], byte[]>>> inputs = new HashMap<>();
-    private final List<List<Step>> steps = new ArrayList<>();
-    private final List<TaskModel> models = new ArrayList<>();
-    private final List<Map<CommitHash, Integer>> ordinals = new ArrayList<>();
+    private final List<TaskSteps> tasks = new ArrayList<>();
     private final Set<CommitOffset> commitOffsets = new HashSet<>();
-    private final Set<UUID> sessions = new LinkedHashSet<>();
+    private final Map<UUID, WorkerId> workersBySession = new LinkedHashMap<>();
+    private final Map<WorkerId, FetchedRecords> fetchedRecords = new HashMap<>();
     private final Map<UUID, Long> operatorClaimOffsets = new HashMap<>();
-
-    /** The committed position of each input when retention passed it. */
-    private final Map<TopicPartition, Long> deletedPositions = new HashMap<>();
-
-    /** The offset from which each input is unprocessed. Damage moves it; an operator's commit does not. */
-    private final Map<TopicPartition, Long> positions = new HashMap<>();
-
     private long unprocessedCount;
-    private boolean hasLostResults;
+    private boolean isLogDamaged;
 
     public History(Workload workload, int taskCount) {
         this.workload = workload;
         inputTopics = workload.getProgram().getTopics().inputs();
         for (int partition = 0; partition < taskCount; partition++) {
-            steps.add(new ArrayList<>());
-            ordinals.add(new HashMap<>());
-            models.add(workload.createModel(partition));
+            tasks.add(new TaskSteps(workload.createModel(partition)));
         }
     }
 
-    /** Returns the number of committed input records that no commit covers yet, or that are only buffered. */
-    public long getUnprocessedCount() {
-        return unprocessedCount
-                + models.stream().mapToLong(TaskModel::getBufferedCount).sum();
+    /**
+     * From now on a commit can have any earlier one as its parent and can replay input without output, and it covers the
+     * records that its worker has fetched.
+     */
+    public void markLogDamaged() { isLogDamaged = true; workload.markLogDamaged();
     }
 
-    /** Returns whether the task has a committed input record that no commit covers yet. */
+    public boolean isLogDamaged() {
+        return isLogDamaged;
+    }
+
+    /** Returns the number of committed input records that no commit covers yet, or that are only buffered. Requires an intact log. */
+    public long getUnprocessedCount() {
+        return unprocessedCount + getBufferedCount();
+    }
+
+    public long getBufferedCount() {
+        return tasks.stream().mapToLong(task -> task.model.getBufferedCount()).sum();
+    }
+
+    /** Returns whether the task has a committed input record that no commit covers yet. Requires an intact log. */
     public boolean hasUnprocessedInput(int partition) {
         return inputTopics.stream()
-                .anyMatch(topic ->
-                        getInputs(topic, partition).ceilingKey(getPosition(getLastCommit(partition), topic)) != null);
+                .anyMatch(topic -> getInputs(topic, partition).ceilingKey(getFirstUnprocessed(topic, partition)) != null);
+    }
+
+    public long getFirstUnprocessed(String topic, int partition) {
+        return getPosition(getLastCommit(partition), topic);
     }
 
     public @Nullable CommitPoint getLastCommit(int partition) {
-        return getCommit(partition, steps.get(partition).size());
+        return getCommit(tasks.get(partition).last);
     }
 
-    /** Returns the commit with the given ordinal, or null. It is the sequence number until an operator has committed. */
+    /** Returns the commit with the given ordinal in {@link #listLineage}, from 1 on, or null. */
     public @Nullable CommitPoint getCommit(int partition, long ordinal) {
-        List<Step> chain = steps.get(partition);
-        return ordinal < 1 || ordinal > chain.size()
-                ? null
-                : chain.get((int) ordinal - 1).commit();
+        List<Step> lineage = listLineage(partition);
+        return ordinal < 1 || ordinal > lineage.size() ? null : lineage.get((int) ordinal - 1).commit;
     }
 
-    /** Returns the commit that followed {@code commit}, or the first one if that is null. */
+    /** Returns the latest commit that followed {@code commit}, or the first one if that is null. */
     public @Nullable CommitPoint getNextCommit(int partition, @Nullable CommitPoint commit) {
-        return getCommit(partition, getOrdinal(partition, commit) + 1L);
+        TaskSteps task = tasks.get(partition);
+        Step step = commit == null ? null : task.byHash.get(commit.header().hash());
+        return getCommit(step == null ? task.first : step.lastChild);
     }
 
-    private int getOrdinal(int partition, @Nullable CommitPoint commit) {
-        return commit == null
-                ? 0
-                : ordinals.get(partition).getOrDefault(commit.header().hash(), 0);
+    /** Returns the steps that make up the state of the task's last commit, oldest first. */
+    public List<Step> listLineage(int partition) {
+        return Step.listLineage(tasks.get(partition).last);
+    }
+
+    public Step getLastStep(int partition) {
+        return Objects.requireNonNull(tasks.get(partition).last);
     }
 
     /** Returns whether {@code commit} was committed, at its offset. */
     public boolean isCommitted(int partition, CommitPoint commit) {
-        return commitOffsets.contains(
-                new CommitOffset(partition, commit.header().hash(), commit.offset()));
+        return commitOffsets.contains(new CommitOffset(partition, commit.header().hash(), commit.offset()));
     }
 
     /** Returns the input records that the task's last commit added. */
     public List<ConsumerRecord<byte[], byte[]>> listLastInputs(int partition) {
-        List<Step> chain = steps.get(partition);
-        return chain.get(chain.size() - 1).inputs().values().stream()
-                .flatMap(List::stream)
-                .toList();
+        return getLastStep(partition).listInputs();
     }
 
-    /** Adds a committed input record. Throws {@link AssertionError} if its task has already passed it. */
+    /** Adds a committed input record. Throws {@link AssertionError} if its task has already passed it on an intact log. */
     public void addInput(ConsumerRecord<byte[], byte[]> record) {
-        if (record.offset() < getFirstUnprocessed(record.topic(), record.partition())) {
+        if (!isLogDamaged && record.offset() < getFirstUnprocessed(record.topic(), record.partition())) {
             throw new AssertionError("offset " + record.offset() + " of " + record.topic() + "-" + record.partition()
                     + " is committed after its task has passed it");
         }
@@ -127,52 +146,79 @@ public final class History {
         workload.observeInput(record);
     }
 
-    /** Adds the child of the task's last commit. Throws {@link AssertionError} if its outputs differ from the model's. */
+    /** Adds a worker's commit. Throws {@link AssertionError} if its outputs differ from the model's. */
     public void addCommit(Event.Committed event) {
+        int partition = event.partition();
+        Step parent = findParent(partition, event.commit());
         SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> covered = new TreeMap<>();
         for (String topic : inputTopics) {
-            long from = getFirstUnprocessed(topic, event.partition());
+            long from = hasSameTopicId(getCommit(parent), event.commit(), topic) ? getPosition(getCommit(parent), topic) : 0;
             long to = getPosition(event.commit(), topic);
-            // Retention has deleted the input at the position, which this commit leaves unchanged.
-            if (to < from
-                    && to == getPosition(getLastCommit(event.partition()), topic)
-                    && Long.valueOf(to).equals(deletedPositions.get(new TopicPartition(topic, event.partition())))) {
-                covered.put(topic, List.of());
-                continue;
-            }
             if (to < from) {
                 throw new AssertionError("the position in " + topic + " goes back from " + from + " to " + to);
             }
-            List<ConsumerRecord<byte[], byte[]>> records = List.copyOf(
-                    getInputs(topic, event.partition()).subMap(from, to).values());
+            var available = isLogDamaged
+                    ? Objects.requireNonNull(fetchedRecords.get(workersBySession.get(event.sessionId())))
+                            .getRecords(new TopicPartition(topic, partition))
+                    : getInputs(topic, partition);
+            List<ConsumerRecord<byte[], byte[]>> records = List.copyOf(available.subMap(from, to).values());
             covered.put(topic, records);
-            positions.put(new TopicPartition(topic, event.partition()), to);
             unprocessedCount -= records.size();
         }
-        Step step = new Step(event.commit(), covered, event.outputs());
-        addStep(event.partition(), step);
-        step.applyTo(models.get(event.partition()));
+        addStep(partition, new Step(event.commit(), parent, covered, event.outputs()));
+    }
+
+    /** Returns false unless a repair has written an earlier {@code commit} again, after damage had aborted or lost it. */
+    public boolean addRepeatedCommit(int partition, CommitPoint commit) {
+        TaskSteps task = tasks.get(partition);
+        Step step = task.byHash.get(commit.header().hash());
+        if (step == null || !isLogDamaged) {
+            return false;
+        }
+        commitOffsets.add(new CommitOffset(partition, commit.header().hash(), commit.offset()));
+        task.model = getModel(partition, step);
+        task.last = step;
+        return true;
+    }
+
+    /** Adds the commits of an operator's transaction. They must keep the state, or, if {@code isReset}, restore an earlier one. */
+    public void addOperatorCommits(int partition, List<CommitPoint> commits, boolean isReset) {
+        Step parent = isReset ? findSource(partition, commits.get(commits.size() - 1).header()) : findParent(partition, commits.get(0));
+        commits.forEach(commit -> addStep(partition, new Step(commit, parent, new TreeMap<>(), List.of())));
+    }
+
+    /** Returns the latest step with the state of {@code header}, and with as many of its offsets as possible. */
+    private @Nullable Step findSource(int partition, CommitHeader header) {
+        Comparator<Step> bySimilarity = Comparator.comparingLong(step -> inputTopics.stream()
+                .filter(topic -> getUnmarkedOffset(step.commit.header(), topic) == getUnmarkedOffset(header, topic))
+                .count());
+        return tasks.get(partition).byHash.values().stream()
+                .filter(step -> step.commit.header().getStateDigest() == header.getStateDigest()
+                        && step.commit.header().progress().streamTimeMs() == header.progress().streamTimeMs())
+                .reduce((earlier, later) -> bySimilarity.compare(earlier, later) > 0 ? earlier : later)
+                .orElse(null);
     }
 
     /** Throws {@link AssertionError} unless {@code state} equals the model at {@code commit}. */
     public void checkState(int partition, StateReader state, @Nullable CommitPoint commit) {
-        if (commit != null && (!isCommitted(partition, commit) || getOrdinal(partition, commit) == 0)) {
-            throw new AssertionError(
-                    "the store names " + commit + ", which was not committed, or was lost with its results");
+        if (commit != null && !isCommitted(partition, commit)) {
+            throw new AssertionError("the store names " + commit + ", which was not committed");
         }
-        int ordinal = getOrdinal(partition, commit);
-        TaskModel model =
-                ordinal < steps.get(partition).size() ? replaySteps(partition, ordinal) : models.get(partition);
-        model.checkState(workload.getProgram().openCommittedState(state, commit));
+        Step step = commit == null ? null : tasks.get(partition).byHash.get(commit.header().hash());
+        getModel(partition, step).checkState(workload.getProgram().openCommittedState(state, commit));
     }
 
-    public void addSession(UUID sessionId) {
-        sessions.add(sessionId);
+    public void addWorker(WorkerId worker, FetchedRecords records) {
+        fetchedRecords.put(worker, records);
+    }
+
+    public void addSession(UUID sessionId, WorkerId worker) {
+        workersBySession.put(sessionId, worker);
     }
 
     /** Returns every session that a claim has named. */
     public List<UUID> listSessions() {
-        return List.copyOf(sessions);
+        return List.copyOf(workersBySession.keySet());
     }
 
     public void addOperatorSession(UUID sessionId, long claimOffset) {
@@ -181,85 +227,78 @@ public final class History {
 
     /** Returns the offset of the claim under which {@code commit} was written. An operator's header names an earlier one. */
     public long getClaimOffset(CommitPoint commit) {
-        return operatorClaimOffsets.getOrDefault(
-                commit.header().sessionId(), commit.header().claimOffset());
+        return operatorClaimOffsets.getOrDefault(commit.header().sessionId(), commit.header().claimOffset());
     }
 
     public boolean isOperatorSession(UUID sessionId) {
         return operatorClaimOffsets.containsKey(sessionId);
     }
 
-    /** Adds an operator's commit, which must leave the state as it is and continue at the first unprocessed input. */
-    public void addOperatorCommit(int partition, CommitPoint commit) {
-        addStep(partition, new Step(commit, new TreeMap<>(), List.of()));
-    }
-
-    /** Forgets every commit after the first {@code keptCount}, with its results. Their input must be processed again. */
-    public void loseCommits(int partition, int keptCount) {
-        List<Step> lost =
-                steps.get(partition).subList(keptCount, steps.get(partition).size());
-        lost.forEach(step -> step.inputs().values().forEach(records -> unprocessedCount += records.size()));
-        lost.clear();
-        hasLostResults = true;
-        ordinals.get(partition).values().removeIf(ordinal -> ordinal > keptCount);
-        models.set(partition, replaySteps(partition, keptCount));
-        inputTopics.forEach(topic ->
-                positions.put(new TopicPartition(topic, partition), getPosition(getLastCommit(partition), topic)));
-    }
-
-    public boolean hasLostResults() {
-        return hasLostResults;
-    }
-
-    /** Forgets the input outside {@code retained}. Every later record must get one result, whichever offset it has. */
-    public void retainInput(String topic, int partition, OffsetRange retained) {
-        var records = getInputs(topic, partition);
-        long position = getFirstUnprocessed(topic, partition);
-        unprocessedCount -= records.tailMap(position).size();
-        records.keySet().removeIf(offset -> offset < retained.start() || offset >= retained.end());
-        if (position < retained.start()) {
-            deletedPositions.put(new TopicPartition(topic, partition), position);
+    private @Nullable Step findParent(int partition, CommitPoint commit) {
+        CommitHash hash = commit.header().parentHash();
+        Step parent = tasks.get(partition).byHash.get(hash);
+        if (parent == null && !hash.equals(CommitHash.NONE)) {
+            throw new AssertionError("the parent " + hash + " was not committed");
         }
-        position = Math.max(retained.start(), Math.min(retained.end(), position));
-        unprocessedCount += records.tailMap(position).size();
-        positions.put(new TopicPartition(topic, partition), position);
-    }
-
-    /** Notes that the input before {@code offset} is a copy of processed records. */
-    public void markProcessed(String topic, int partition, long offset) {
-        unprocessedCount -= getInputs(topic, partition)
-                .subMap(getFirstUnprocessed(topic, partition), offset)
-                .size();
-        positions.put(new TopicPartition(topic, partition), offset);
-    }
-
-    public long getFirstUnprocessed(String topic, int partition) {
-        return positions.getOrDefault(new TopicPartition(topic, partition), 0L);
+        return parent;
     }
 
     private void addStep(int partition, Step step) {
-        steps.get(partition).add(step);
-        ordinals.get(partition)
-                .put(step.commit().header().hash(), steps.get(partition).size());
-        commitOffsets.add(new CommitOffset(
-                partition, step.commit().header().hash(), step.commit().offset()));
+        TaskSteps task = tasks.get(partition);
+        commitOffsets.add(new CommitOffset(partition, step.commit.header().hash(), step.commit.offset()));
+        task.byHash.put(step.commit.header().hash(), step);
+        task.model = getModel(partition, step.parent);
+        task.last = step;
+        if (step.parent == null) {
+            task.first = step;
+        } else {
+            step.parent.lastChild = step;
+        }
+        step.processedInputs = workload.selectProcessedInputs(step.inputs.values().stream().flatMap(List::stream).toList(), step.outputs);
+        step.results = applyStep(step, task.model).stream().map(result -> result.withDefaultCauses(step.processedInputs)).toList();
     }
 
-    private TaskModel replaySteps(int partition, int stepCount) {
+    private TaskModel getModel(int partition, @Nullable Step step) {
+        if (Objects.equals(step, tasks.get(partition).last)) {
+            return tasks.get(partition).model;
+        }
         TaskModel model = workload.createModel(partition);
-        steps.get(partition).subList(0, stepCount).stream()
-                .filter(step -> !step.inputs().isEmpty())
-                .forEach(step -> step.applyTo(model));
+        Step.listLineage(step).forEach(earlier -> applyStep(earlier, model));
         return model;
+    }
+
+    private List<Result> applyStep(Step step, TaskModel model) {
+        if (step.inputs.isEmpty()) {
+            return List.of();
+        }
+        
+        List<Result> results = model.computeResults(step.inputs, step.outputs);
+        if (!isLogDamaged) {
+            TaskModel.checkEqual(results.size(), step.outputs.size(), () -> "the result count");
+        }
+        return results;
     }
 
     private NavigableMap<Long, ConsumerRecord<byte[], byte[]>> getInputs(String topic, int partition) {
         return inputs.computeIfAbsent(new TopicPartition(topic, partition), key -> new TreeMap<>());
     }
 
+    private static @Nullable CommitPoint getCommit(@Nullable Step step) {
+        return step == null ? null : step.commit;
+    }
+
+    private static boolean hasSameTopicId(@Nullable CommitPoint parent, CommitPoint commit, String topic) {
+        UUID parentId = parent == null ? null : parent.header().progress().topicIds().get(topic);
+        return parentId == null || parentId.equals(commit.header().progress().topicIds().get(topic));
+    }
+
+    private static long getUnmarkedOffset(CommitHeader header, String topic) {
+        InputPosition position = header.progress().positions().get(topic);
+        return position == null ? 0 : position.offset() % MIN_FORMER_OFFSET;
+    }
+
     private static long getPosition(@Nullable CommitPoint commit, String topic) {
-        InputPosition position =
-                commit == null ? null : commit.header().progress().positions().get(topic);
-        return position == null ? 0 : position.offset();
+        InputPosition position = commit == null ? null : commit.header().progress().positions().get(topic);
+        return position == null || position.offset() >= MIN_FORMER_OFFSET ? 0 : position.offset();
     }
 }

@@ -8,22 +8,26 @@ import dev.attest.store.CommitPoint;
 
 /**
  * Each commit is the child of the task's last one, and its outputs are exactly the model's results for the committed
- * input between their positions. This invariant extends the {@link History}, so it precedes those that read it.
+ * input between their positions. After damage to the log, the oracle judges its choice of a parent. This invariant extends the {@link History}, so it precedes those that read it.
  */
 public record ExactlyOnce(History history) implements Invariant {
     @Override
     public void check(Event event) {
-        if (event instanceof Event.Committed committed) {
+        if (event instanceof Event.LogDamaged) {
+            history.markLogDamaged();
+        } else if (event instanceof Event.WorkerStarted started) {
+            history.addWorker(started.id(), started.fetchedRecords());
+        } else if (event instanceof Event.Committed committed) {
             CommitPoint last = history.getLastCommit(committed.partition());
             CommitHeader header = committed.commit().header();
             Invariant.require(
-                    header.parentHash()
+                    history.isLogDamaged() || (header.parentHash()
                                     .equals(
                                             last == null
                                                     ? CommitHash.NONE
                                                     : last.header().hash())
                             && header.sequence()
-                                    == (last == null ? 1 : last.header().sequence() + 1),
+                                    == (last == null ? 1 : last.header().sequence() + 1)),
                     () -> "the commit is not the child of the last one, " + last);
             history.addCommit(committed);
         }

@@ -15,6 +15,8 @@ public final class HaltsOnlyOnDamage implements Invariant {
     public void check(Event event) {
         if (event instanceof Event.LogDamaged damaged) {
             damagedPartitions.addAll(damaged.partitions());
+        } else if (event instanceof Event.ResultsExact) {
+            damagedPartitions.clear();
         } else if (event instanceof Event.ControlAppended appended
                 && appended.record() instanceof ControlRecord.Halt halt) {
             Invariant.require(damagedPartitions.contains(halt.partition()), () -> "the log is intact");

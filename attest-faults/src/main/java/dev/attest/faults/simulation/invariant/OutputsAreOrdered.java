@@ -5,20 +5,18 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** A task's outputs stand in each output partition in the order of its commits, which is the order of its input. */
+/** A task's outputs stand in each output partition in the order of its commits, which is the order of its input. After damage, the oracle checks this. */
 public final class OutputsAreOrdered implements Invariant {
     private record Route(int sourcePartition, String topic, int partition) {}
 
     private final Map<Route, Long> lastOffsets = new HashMap<>();
 
+    private boolean isLogDamaged;
+
     @Override
     public void check(Event event) {
-        if (event instanceof Event.OutputTruncated truncated) {
-            lastOffsets.replaceAll((route, offset) ->
-                    route.topic().equals(truncated.topic()) && route.partition() == truncated.partition()
-                            ? Math.min(offset, truncated.offset() - 1)
-                            : offset);
-        } else if (event instanceof Event.Committed committed) {
+        isLogDamaged |= event instanceof Event.LogDamaged;
+        if (event instanceof Event.Committed committed && !isLogDamaged) {
             for (ConsumerRecord<byte[], byte[]> output : committed.outputs()) {
                 Route route = new Route(committed.partition(), output.topic(), output.partition());
                 Long previous = lastOffsets.put(route, output.offset());

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation.workload;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
@@ -42,7 +43,7 @@ final class OrdersModel implements TaskModel {
 
     private record Visits(long count, long expiryMs) {}
 
-    private static final String SALES_TOPIC = OrdersApplication.SALES.resolveName(Workload.APPLICATION_ID);
+    static final String SALES_TOPIC = OrdersApplication.SALES.resolveName(Workload.APPLICATION_ID);
 
     private final OrdersApplication application;
     private final long periodMs;
@@ -59,14 +60,15 @@ final class OrdersModel implements TaskModel {
     private final Map<Long, ProcessedSale> uncoveredSales = new HashMap<>();
     private final Map<String, Long> saleSequencesBySource = new HashMap<>();
     private final NavigableSet<Long> possibleTimesMs;
-    private long streamTimeMs;
+    private final BooleanSupplier isLogDamaged;
+ private long streamTimeMs;
 
     /** The stream time that sales see, which follows that of the sources. */
     private long salesTimeMs;
 
     private long processedSaleCount;
 
-    OrdersModel(OrdersApplication application, int partition, NavigableSet<Long> possibleTimesMs) {
+    OrdersModel(OrdersApplication application, int partition, NavigableSet<Long> possibleTimesMs, BooleanSupplier isLogDamaged) { this.isLogDamaged = isLogDamaged;
         this.possibleTimesMs = possibleTimesMs;
         this.application = application;
         this.periodMs = application.periodMs();
@@ -75,7 +77,7 @@ final class OrdersModel implements TaskModel {
 
     @Override
     public int getBufferedCount() {
-        return bufferedSales.size();
+        return isLogDamaged.getAsBoolean() ? 0 : bufferedSales.size();
     }
 
     @Override
@@ -237,14 +239,15 @@ final class OrdersModel implements TaskModel {
                 Long.valueOf(fields[4]),
                 () -> "the revenue after sale " + result);
         ProcessedSale sale = new ProcessedSale(result.substring(0, result.indexOf(':')), processedSaleCount++);
-        TaskModel.checkEqual(null, uncoveredSales.put(offset, sale), () -> "the earlier call for offset " + offset);
+        if (!isLogDamaged.getAsBoolean()) {
+TaskModel.checkEqual(null, uncoveredSales.put(offset, sale), () -> "the earlier call for offset " + offset); }
     }
 
     /**
      * The position in the stage can pass a sale before or after its call. Once both have happened, the call must have had that
-     * record, and have followed those of the earlier sales of its source task.
+     * record, and have followed those of the earlier sales of its source task. After damage, the oracle matches calls and records.
      */
-    private void matchSales() {
+    private void matchSales() { if (isLogDamaged.getAsBoolean()) { return; }
         Set<String> waitingSources = new HashSet<>();
         for (Iterator<ConsumerRecord<byte[], byte[]>> sales = bufferedSales.iterator(); sales.hasNext(); ) {
             ConsumerRecord<byte[], byte[]> sale = sales.next();

@@ -1,5 +1,10 @@
 package dev.attest.faults.simulation.workload;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.execution.ApplicationProgram;
@@ -19,6 +24,11 @@ public final class OrdersWorkload implements Workload {
 
     /** The values that a stream time can have so far. A floor can give any task the timestamp of any input record. */
     private final NavigableSet<Long> possibleTimesMs = new TreeSet<>();
+
+    /** The last sale with each partition, offset and content. */
+    private final Map<List<Object>, ConsumerRecord<byte[], byte[]>> sales = new HashMap<>();
+
+    private boolean isLogDamaged;
 
     public OrdersWorkload(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -72,10 +82,36 @@ public final class OrdersWorkload implements Workload {
     @Override
     public void observeInput(ConsumerRecord<byte[], byte[]> record) {
         possibleTimesMs.add(record.timestamp());
+        if (record.topic().equals(OrdersModel.SALES_TOPIC)) {
+            sales.put(List.of(record.partition(), record.offset(), Result.describeRecord(record)), record);
+        }
+    }
+
+    @Override
+    public List<ConsumerRecord<byte[], byte[]>> selectProcessedInputs(
+            List<ConsumerRecord<byte[], byte[]>> coveredInputs, List<ConsumerRecord<byte[], byte[]>> outputs) {
+        return Stream.concat(
+                        coveredInputs.stream().filter(input -> !input.topic().equals(OrdersModel.SALES_TOPIC)),
+                        outputs.stream().filter(output -> output.topic().equals(OrdersApplication.TRACE.name())).flatMap(this::findSale))
+                .toList();
+    }
+
+    private Stream<ConsumerRecord<byte[], byte[]>> findSale(ConsumerRecord<byte[], byte[]> traceLine) {
+        String[] fields = new String(traceLine.value(), UTF_8).split("[|:]", -1);
+        return fields[0].equals(OrdersModel.SALES_TOPIC)
+                ? Stream.of(Objects.requireNonNull(
+                        sales.get(List.<Object>of(traceLine.partition(), Long.parseLong(fields[1]), fields[3])),
+                        () -> "no transaction has committed the sale " + fields[3] + " at offset " + fields[1]))
+                : Stream.empty();
+    }
+
+    @Override
+    public void markLogDamaged() {
+        isLogDamaged = true;
     }
 
     @Override
     public TaskModel createModel(int partition) {
-        return new OrdersModel(application, partition, possibleTimesMs);
+        return new OrdersModel(application, partition, possibleTimesMs, () -> isLogDamaged);
     }
 }

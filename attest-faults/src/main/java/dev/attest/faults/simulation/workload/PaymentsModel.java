@@ -1,4 +1,10 @@
 package dev.attest.faults.simulation.workload;
+import java.util.stream.Collectors;
+import java.util.function.ToIntFunction;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,16 +32,26 @@ import org.apache.kafka.common.serialization.Serdes;
 final class PaymentsModel implements TaskModel {
     private record SeenId(String merchant, String id) {}
 
+    static final String IMPORTED_CURRENCY = "EUR";
+    static final Total IMPORTED_TOTAL = new Total(500, 2);
+
+    private static final String PARTITION_FIELD = "\"partition\":";
     private static final Pattern REASON = Pattern.compile("\"reason\":\".*\",(?=\"partition\")");
+
+    private static final String OFFSET_FIELD = ",\"offset\":";
 
     private final Duration window;
     private final List<Payment> payments;
+    private final List<String> importedMerchants;
+    private final ToIntFunction<ConsumerRecord<byte[], byte[]>> outputPartitioner;
     private final Map<SeenId, Long> timestampsMs = new HashMap<>();
     private final Map<String, SortedMap<String, Total>> totals = new HashMap<>();
     private long streamTimeMs;
 
     /** {@code payments} has every payment generated for the partition, aborted and unprocessed ones included. */
-    PaymentsModel(Duration window, List<Payment> payments) {
+    PaymentsModel(Duration window, List<Payment> payments, List<String> importedMerchants, ToIntFunction<ConsumerRecord<byte[], byte[]>> outputPartitioner) {
+        this.importedMerchants = importedMerchants;
+        this.outputPartitioner = outputPartitioner;
         this.window = window;
         this.payments = payments;
     }
@@ -44,29 +60,63 @@ final class PaymentsModel implements TaskModel {
     public void applyCommit(
             SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
             List<ConsumerRecord<byte[], byte[]>> outputs) {
-        List<ConsumerRecord<byte[], byte[]>> records =
-                inputs.values().stream().flatMap(List::stream).toList();
-        TaskModel.checkEqual(records.size(), outputs.size(), () -> "the result count");
-        for (int index = 0; index < records.size(); index++) {
-            ConsumerRecord<byte[], byte[]> input = records.get(index);
-            ConsumerRecord<byte[], byte[]> output = outputs.get(index);
-            String expected = "{" + processPayment(input) + "\"partition\":" + input.partition() + ",\"offset\":"
-                    + input.offset() + "}";
-            String actual = new String(output.value(), UTF_8);
-            TaskModel.checkEqual(
-                    describeRecord(input, expected),
-                    describeRecord(
-                            output,
-                            actual.contains("rejected") ? REASON.matcher(actual).replaceFirst("") : actual),
-                    () -> "the result of input offset " + input.offset());
+        TaskModel.checkEqual(computeResults(inputs, outputs).size(), outputs.size(), () -> "the result count");
+    }
+
+    @Override
+    public List<Result> computeResults(
+            SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
+            List<ConsumerRecord<byte[], byte[]>> outputs) {
+        int paymentCount = (int) inputs.values().stream().flatMap(List::stream).filter(PaymentsWorkload::isPayment).count();
+        TaskModel.checkEqual(Math.min(paymentCount, outputs.size()), outputs.size(), () -> "the result count");
+        List<Result> results = new ArrayList<>();
+        Map<Integer, Deque<ConsumerRecord<byte[], byte[]>>> queues = outputs.stream().collect(Collectors.groupingBy(ConsumerRecord::partition, Collectors.toCollection(ArrayDeque::new)));
+        for (ConsumerRecord<byte[], byte[]> input : inputs.values().stream().flatMap(List::stream).toList()) {
+            if (!PaymentsWorkload.isPayment(input)) {
+                if (input.headers().lastHeader(PaymentsWorkload.INDEX_HEADER) != null) {
+                    getTotals(importedMerchants.get(PaymentsWorkload.getIndex(input))).put(IMPORTED_CURRENCY, IMPORTED_TOTAL);
+                }
+                continue;
+            }
+            String value = "{" + processPayment(input) + PARTITION_FIELD + input.partition();
+            int outputPartition = outputPartitioner.applyAsInt(input);
+            var remaining = queues.getOrDefault(outputPartition, new ArrayDeque<>(0));
+            boolean isWritten = !remaining.isEmpty() && PaymentsWorkload.getIndex(remaining.element()) == PaymentsWorkload.getIndex(input);
+            if (isWritten) {
+                ConsumerRecord<byte[], byte[]> output = remaining.remove();
+                TaskModel.checkEqual(
+                        describeRecord(input, value + OFFSET_FIELD + input.offset() + "}"),
+                        describeRecord(output, removeReason(output)),
+                        () -> "the result of input offset " + input.offset());
+            }
+            results.add(new Result(
+                    new TopicPartition(PaymentsWorkload.OUTPUT_TOPIC, outputPartition), describeRecord(input, value), List.of(input), isWritten));
         }
+        TaskModel.checkEqual(0, queues.values().stream().mapToInt(Deque::size).sum(), () -> "the number of results without an input");
+        return results;
+    }
+
+    /** Omits the input offset, which differs on a mirror. */
+    static String describeResult(ConsumerRecord<byte[], byte[]> output) {
+        String value = removeReason(output);
+        return describeRecord(output, value.substring(0, value.lastIndexOf(OFFSET_FIELD)));
+    }
+
+    static int parseSourcePartition(ConsumerRecord<byte[], byte[]> output) {
+        String value = new String(output.value(), UTF_8);
+        return Integer.parseInt(value.substring(value.lastIndexOf(PARTITION_FIELD) + PARTITION_FIELD.length(), value.lastIndexOf(OFFSET_FIELD)));
+    }
+
+    private static String removeReason(ConsumerRecord<byte[], byte[]> output) {
+        String value = new String(output.value(), UTF_8);
+        return value.contains("rejected") ? REASON.matcher(value).replaceFirst("") : value;
     }
 
     @Override
     public void checkState(CommittedState state) {
         TaskModel.checkEqual(streamTimeMs, state.getStreamTimeMs(), () -> "the stream time");
         var seenIds = WindowedSetSpec.of("seen-ids", Serdes.String(), Serdes.String(), window);
-        Set<String> merchants = new LinkedHashSet<>();
+        Set<String> merchants = new LinkedHashSet<>(importedMerchants);
         for (Payment payment : payments) {
             merchants.add(payment.merchant());
             TaskModel.checkEqual(
@@ -80,8 +130,8 @@ final class PaymentsModel implements TaskModel {
         }
     }
 
-    private static List<Object> describeRecord(ConsumerRecord<byte[], byte[]> record, String value) {
-        return List.of(new String(record.key(), UTF_8), record.timestamp(), PaymentsWorkload.getIndex(record), value);
+    private static String describeRecord(ConsumerRecord<byte[], byte[]> record, String value) {
+        return "payment " + PaymentsWorkload.getIndex(record) + " at " + record.timestamp() + ", " + new String(record.key(), UTF_8) + "=" + value;
     }
 
     private String processPayment(ConsumerRecord<byte[], byte[]> input) {

@@ -1,4 +1,6 @@
 package dev.attest.faults.simulation.workload;
+import org.apache.kafka.common.utils.Utils;
+import dev.attest.payments.ImportBatch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,6 +30,7 @@ public final class PaymentsWorkload implements Workload {
     record Payment(String merchant, String id, long amountMinor, String currency, boolean isMalformed) {}
 
     static final String INDEX_HEADER = "index";
+    static final String OUTPUT_TOPIC = "totals";
 
     private static final String INPUT_TOPIC = "payments";
     private static final List<Long> IMPLAUSIBLE_TIMESTAMPS_MS = List.of(
@@ -44,7 +47,9 @@ public final class PaymentsWorkload implements Workload {
     private ApplicationProgram program;
     private final Map<Integer, List<Payment>> paymentsByPartition = new HashMap<>();
     private final Set<String> generatedIds = new HashSet<>();
+    private final Map<Integer, List<String>> importedMerchants = new HashMap<>();
     private int idCount;
+    private int outputPartitionCount;
 
     /** Generates the payments of a single task. */
     public PaymentsWorkload(Scheduler scheduler) {
@@ -54,13 +59,14 @@ public final class PaymentsWorkload implements Workload {
     public PaymentsWorkload(Scheduler scheduler, int taskCount) {
         this.taskCount = taskCount;
         this.scheduler = scheduler;
+        outputPartitionCount = taskCount;
         window = Duration.ofSeconds(1 + scheduler.drawLogUniform(60));
         merchantCount = 1 + (int) scheduler.drawLogUniform(60);
         program = createProgram(window);
     }
 
     private static ApplicationProgram createProgram(Duration window) {
-        return new ApplicationProgram(Payments.createApplication(INPUT_TOPIC, "totals", window), APPLICATION_ID);
+        return new ApplicationProgram(Payments.createApplication(INPUT_TOPIC, OUTPUT_TOPIC, window), APPLICATION_ID);
     }
 
     /** Gives the workers that start from now on {@code factor} times the model's window. */
@@ -97,12 +103,45 @@ public final class PaymentsWorkload implements Workload {
 
     @Override
     public int getSourcePartition(ConsumerRecord<byte[], byte[]> output) {
-        return output.partition();
+        return outputPartitionCount == taskCount ? output.partition() : PaymentsModel.parseSourcePartition(output);
+    }
+
+    /** Precedes the first result. */
+    public void setOutputPartitionCount(int partitionCount) {
+        outputPartitionCount = partitionCount;
+    }
+
+    /** Returns an import of the total of a new merchant. No payment has that merchant, so their order does not matter. */
+    public ProducerRecord<byte[], byte[]> createImport(int partition) {
+        List<String> merchants = getImportedMerchants(partition);
+        Header index = new RecordHeader(INDEX_HEADER, Integer.toString(merchants.size()).getBytes(UTF_8));
+        String merchant = findMerchant("imported-" + partition + "-" + merchants.size() + "-", partition);
+        merchants.add(merchant);
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal(merchant.getBytes(UTF_8), PaymentsModel.IMPORTED_CURRENCY.getBytes(UTF_8), PaymentsModel.IMPORTED_TOTAL);
+        return new ProducerRecord<>(Payments.IMPORTS.resolveName(APPLICATION_ID), partition, batch.getTimestampMs(), null, batch.toByteArray(), List.of(index));
+    }
+
+    private List<String> getImportedMerchants(int partition) {
+        return importedMerchants.computeIfAbsent(partition, key -> new ArrayList<>());
+    }
+
+    private int selectOutputPartition(ConsumerRecord<byte[], byte[]> input) {
+        return outputPartitionCount == taskCount ? input.partition() : Utils.toPositive(Utils.murmur2(input.key())) % outputPartitionCount;
     }
 
     @Override
     public TaskModel createModel(int partition) {
-        return new PaymentsModel(window, getPayments(partition));
+        return new PaymentsModel(window, getPayments(partition), getImportedMerchants(partition), this::selectOutputPartition);
+    }
+
+    @Override
+    public String describeResult(ConsumerRecord<byte[], byte[]> output) {
+        return PaymentsModel.describeResult(output);
+    }
+
+    public static boolean isPayment(ConsumerRecord<byte[], byte[]> input) {
+        return input.topic().equals(INPUT_TOPIC);
     }
 
     /** Returns the ID, as {@link TraceableIds#findIds} gives it, of the payment in {@code input}. */
@@ -125,11 +164,15 @@ public final class PaymentsWorkload implements Workload {
         return paymentsByPartition.computeIfAbsent(partition, key -> new ArrayList<>());
     }
 
-    /** Returns a merchant that this workload's hash puts in {@code partition}. */
     private String drawMerchant(int partition) {
+        return findMerchant("shop-" + partition + "-" + scheduler.drawLogUniform(merchantCount - 1) + "-" , partition);
+    }
+
+    /** Returns a merchant that this workload's hash puts in {@code partition}. */
+    private String findMerchant(String merchantPrefix, int partition) {
         Partitioner hash = Partitioner.HASHES.get(merchantCount % Partitioner.HASHES.size());
         return merchantsByPrefix.computeIfAbsent(
-                "shop-" + partition + "-" + scheduler.drawLogUniform(merchantCount - 1) + "-",
+                merchantPrefix,
                 prefix -> IntStream.iterate(100, suffix -> suffix + 1)
                         .mapToObj(suffix -> prefix + suffix)
                         .filter(merchant -> hash.selectPartition(merchant.getBytes(UTF_8), taskCount) == partition)

@@ -1,4 +1,5 @@
 package dev.attest.faults.simulation.workload;
+import org.apache.kafka.common.TopicPartition;
 
 import dev.attest.api.CommittedState;
 import java.util.List;
@@ -20,6 +21,17 @@ public interface TaskModel {
     void applyCommit(
             SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
             List<ConsumerRecord<byte[], byte[]>> outputs);
+
+    /** Like {@link #applyCommit}, and returns the results. A model that overrides it accepts input without output. */
+    default List<Result> computeResults(
+            SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
+            List<ConsumerRecord<byte[], byte[]>> outputs) {
+        applyCommit(inputs, outputs);
+        
+        return outputs.stream()
+                .map(output -> new Result(new TopicPartition(output.topic(), output.partition()), Result.describeRecord(output), List.of(), true))
+                .toList();
+    }
 
     /** Compares {@code state} with the model. */
     void checkState(CommittedState state);

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation.workload;
 
+import java.util.List;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
@@ -26,6 +27,20 @@ public interface Workload {
 
     /** Returns the model of a task that has processed nothing. */
     TaskModel createModel(int partition);
+
+    /** Returns a text that is equal for a result and its repeat. */
+    default String describeResult(ConsumerRecord<byte[], byte[]> output) {
+        return Result.describeRecord(output);
+    }
+
+    /** Returns the inputs whose calls a commit has, given those that its positions have passed, and its {@code outputs}. */
+    default List<ConsumerRecord<byte[], byte[]>> selectProcessedInputs(
+            List<ConsumerRecord<byte[], byte[]>> coveredInputs, List<ConsumerRecord<byte[], byte[]>> outputs) {
+        return coveredInputs;
+    }
+
+    /** Tells the models that offsets can be reused from now on, and that a task can repeat its results. */
+    default void markLogDamaged() {}
 
     /** Sees each input record when it is committed. */
     default void observeInput(ConsumerRecord<byte[], byte[]> record) {}

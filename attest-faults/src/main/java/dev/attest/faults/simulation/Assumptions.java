@@ -1,0 +1,69 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.log.Topics;
+import dev.attest.runtime.Stall;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the states that docs/guarantees.md excludes. A run ends at the first one, and is counted under its name. */
+final class Assumptions {
+    private final Environment environment;
+    private final SimulatedCluster cluster;
+    private final Fleet fleet;
+    private boolean hasLostInput;
+    private boolean looksNew;
+    private boolean hasStartedAsNew;
+
+    Assumptions(Environment environment, Fleet fleet) {
+        this.environment = environment;
+        this.fleet = fleet;
+        cluster = environment.cluster();
+    }
+
+    private void inspectCluster() {
+        Topics topics = environment.getTopics();
+        boolean hasMatchingResults = environment.workload() instanceof PaymentsWorkload && !hasLostInput && hasRecords(topics.outputs().get(0));
+        looksNew |= !cluster.isStateFlagSet()
+                && cluster.getGroupOffsets().isEmpty()
+                && !hasRecords(topics.getChangelog())
+                && !hasMatchingResults;
+    }
+
+    private boolean hasRecords(String topic) {
+        return cluster.listPartitions().stream()
+                .anyMatch(partition -> partition.getName().topic().equals(topic) && !partition.readCommitted(0).isEmpty());
+    }
+
+    void observeEvent(Event event) {
+        if (event instanceof Event.LogDamaged damaged) {
+            hasLostInput |= damaged.kind().endsWith("_INPUT");
+        } else if (event instanceof Event.IncidentEnded) {
+            inspectCluster();
+        } else if (event instanceof Event.LogRepaired) {
+            looksNew = false;
+        } else if (event instanceof Event.ControlAppended appended && appended.record() instanceof ControlRecord.Identity) {
+            hasStartedAsNew |= looksNew
+                    && fleet.machines().stream()
+                            .anyMatch(machine -> machine.isEnabled()
+                                    && machine.getDisk().damagedPartitions().containsAll(machine.getDisk().durableSequences().keySet()));
+        }
+    }
+
+    /** Returns the name of an assumption of exact results that is false, or null. */
+    @Nullable
+    String findFalseSafetyAssumption() {
+        return hasStartedAsNew ? "Kafka and the first disk show a new application" : null;
+    }
+
+    /** Like {@link #findFalseSafetyAssumption}, for progress. The workers must report the stall. */
+    @Nullable
+    String findFalseProgressAssumption() {
+        boolean isReported = fleet.hasStall(Stall.Cause.FENCE_PENDING) || fleet.hasStall(Stall.Cause.SUSPENDED);
+        return cluster.hasStuckCommit() && (isReported || fleet.listProcesses().isEmpty())
+                ? "a transaction coordinator never completes a commit"
+                : null;
+    }
+}

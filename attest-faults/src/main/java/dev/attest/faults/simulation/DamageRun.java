@@ -1,0 +1,269 @@
+package dev.attest.faults.simulation;
+import dev.attest.task.Verdict;
+import org.jspecify.annotations.Nullable;
+import dev.attest.plan.RefusalException;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlCodec;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+
+import dev.attest.faults.simulation.Damage.Operation;
+import dev.attest.faults.simulation.Damage.Target;
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.oracle.ResultOracle;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.worker.WorkerStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The course of a run with damage. After the incidents, the results must become exact, or the workers must halt and the
+ * operator's recovery must make them exact. They must stay so without a halt when all disks are then lost.
+ */
+final class DamageRun {
+    private static final class FalseAssumptionException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        FalseAssumptionException(String assumption) {
+            super(assumption);
+        }
+    }
+
+    /** Above the longest backoff of a copy after disk errors, and several intervals of the checks on the log. */
+    private static final long OUTCOME_TIMEOUT_MS = 150_000;
+
+    private static final long POLL_INTERVAL_MS = 500;
+
+    /** Workers can find the parts of an incident one after another. */
+    private static final int MAX_RECOVERY_COUNT = 3;
+
+    private final Simulation simulation;
+    private final Environment environment;
+    private final Scheduler scheduler;
+    private final Fleet fleet;
+    private final History history;
+    private final InputProducer producer;
+    private final DamageProfile profile;
+    private final ResultOracle oracle;
+    private final DamageGenerator generator;
+    private final Incidents incidents;
+    private final Operator operator;
+    private final Assumptions assumptions;
+    private int remainingRecoveryCount;
+    private String lastHaltReason = "";
+
+    DamageRun(Simulation simulation, History history, InputProducer producer, DamageProfile profile) {
+        this.simulation = simulation;
+        this.history = history;
+        this.producer = producer;
+        this.profile = profile;
+        environment = simulation.getEnvironment();
+        scheduler = environment.scheduler();
+        fleet = simulation.getFleet();
+        oracle = new ResultOracle(scheduler, environment.cluster(), environment.workload(), history, environment.scenario().taskCount());
+        if (profile.keepsStateAndResults()) {
+            oracle.requireExactRetainedInput();
+        }
+        environment.cluster().addListener(oracle);
+        environment.recorder().addInvariant(oracle::observeEvent);
+        environment.recorder().addInvariant(event -> {
+            if (event instanceof Event.VerdictGiven given && given.verdict().kind() == Verdict.Kind.HALT) {
+                lastHaltReason = given.verdict().reason();
+            }
+        });
+        generator = new DamageGenerator(environment, fleet, history, oracle);
+        assumptions = new Assumptions(environment, fleet);
+        environment.recorder().addInvariant(assumptions::observeEvent);
+        incidents = new Incidents(simulation, history, producer, generator);
+        operator = new Operator(environment, fleet, history, oracle);
+    }
+
+    void run() {
+        try {
+            runIncidents();
+        } catch (FalseAssumptionException e) {
+            environment.recorder().note("excluded: " + e.getMessage(), "");
+        }
+    }
+
+    private static void endRunIfFalse(@Nullable String assumption) {
+        if (assumption != null) {
+            throw new FalseAssumptionException(assumption);
+        }
+    }
+
+    private void runIncidents() {
+        producer.start(environment.scenario().maxInputGapMs());
+        runFaults();
+        simulation.awaitResults();
+        for (int index = 0; index < profile.incidents().size(); index++) {
+            incidents.runIncident(profile.incidents().get(index), profile.isCheckpointed());
+            remainingRecoveryCount += profile.isCheckpointed() ? 1 : MAX_RECOVERY_COUNT;
+            if (scheduler.drawChance(0.7)) {
+                producer.start(environment.scenario().maxInputGapMs());
+            }
+            runFaults();
+            generator.createMissingTopics();
+            // Otherwise the next incident meets halted tasks, or damage that no worker has found yet.
+            boolean isResolvedNow = index == profile.incidents().size() - 1 || scheduler.drawChance(0.6);
+            if (isResolvedNow && !resolveHalts()) {
+                return;
+            }
+        }
+        fleet.crashAll(true);
+        if (resolveHalts()) {
+            rebuildTasks();
+        }
+    }
+
+    private void runFaults() {
+        simulation.runFaults(environment.scenario().faults(), scheduler.getRandom().nextLong(environment.scenario().faultPeriodMs()));
+    }
+
+    /** Returns true when the results are exact, and false after a halt that has no recovery in place. */
+    private boolean resolveHalts() {
+        while (!awaitOutcome()) {
+            environment.recorder().note("halted", fleet.describeWorkers());
+            if (remainingRecoveryCount-- == 0) {
+                simulation.failProperty("RecoveryEndsTheHalt", lastHaltReason + "; " + fleet.describeWorkers());
+            }
+            if (scheduler.drawChance(0.3)) {
+                // If the halt does not survive this, the oracle finds the results that it had prevented.
+                fleet.crashAll(true);
+                if (awaitOutcome()) {
+                    break;
+                }
+            }
+            List<Machine> enabled = fleet.listEnabled();
+            enabled.forEach(machine -> machine.setEnabled(false));
+            fleet.listProcesses().forEach(WorkerProcess::requestStop);
+            simulation.await("HaltedWorkersStop", OUTCOME_TIMEOUT_MS, () -> fleet.listProcesses().isEmpty());
+            boolean isRecovered = !profile.endsAtHalt() && recoverApplication(enabled);
+            requireNoWrongResult();
+            if (!isRecovered) {
+                return false;
+            }
+            environment.recorder().record(new Event.LogRepaired());
+            enabled.forEach(machine -> machine.setEnabled(true));
+            producer.start(environment.scenario().maxInputGapMs());
+            runFaults();
+        }
+        return true;
+    }
+
+    /** The commands may refuse only if partitions were added, or if neither the changelog nor a disk need have a task's state. */
+    private boolean recoverApplication(List<Machine> machines) {
+        boolean lacksCopy = streamTasks().anyMatch(task -> machines.stream().noneMatch(machine -> hasCopy(machine.getDisk(), task)));
+        try {
+            operator.recoverApplication(machines, generator.takeMirrorSwitch());
+            return true;
+        } catch (RuntimeException e) {
+            endRunIfFalse(assumptions.findFalseProgressAssumption());
+            boolean mayRefuse = profile.hasDamage(damage -> damage.operation() == Operation.ADD_PARTITION
+                    || (lacksCopy && (damage.target() == Target.CHANGELOG || damage.operation() == Operation.MIRROR)));
+            if (!mayRefuse || !(e instanceof RefusalException)) {
+                environment.recorder().recordViolation("EveryHaltHasARecovery", e.toString(), e);
+                environment.recorder().throwIfViolated();
+            }
+            environment.recorder().note("no recovery in place", String.valueOf(e.getMessage()));
+            return false;
+        }
+    }
+
+    private static boolean hasCopy(StateDisk disk, int task) {
+        return disk.durableSequences().containsKey(task) && !disk.damagedPartitions().contains(task);
+    }
+
+    private boolean hasHaltRecord() {
+        Set<ByteBuffer> keys = new HashSet<>();
+        for (var record : environment.cluster().getPartition(environment.getTopics().getControl()).readCommitted(0)) {
+            if (record.value() == null) {
+                keys.remove(ByteBuffer.wrap(record.key()));
+            } else if (ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Halt) {
+                keys.add(ByteBuffer.wrap(record.key()));
+            }
+        }
+        return !keys.isEmpty();
+    }
+
+    /** Returns true once all tasks have run with exact results through a check of the log, and false at a halt. */
+    private boolean awaitOutcome() {
+        producer.stop();
+        producer.appendToAll();
+        long startMs = scheduler.getMonotonicMs();
+        long stablePeriodMs = environment.scenario().settings().logCheckIntervalMs() + 2_000;
+        long exactSinceMs = Long.MAX_VALUE;
+        while (true) {
+            simulation.runFor(POLL_INTERVAL_MS + (scheduler.getMonotonicMs() - startMs) / 10);
+            long nowMs = scheduler.getMonotonicMs();
+            boolean isOverdue = nowMs - startMs > OUTCOME_TIMEOUT_MS;
+            if (isHalted(isOverdue)) {
+                requireNoWrongResult();
+                return false;
+            }
+            boolean isExact = areAllTasksRunning() && requireNoWrongResult().isEmpty() && history.getBufferedCount() == 0;
+            exactSinceMs = isExact ? Math.min(exactSinceMs, nowMs) : Long.MAX_VALUE;
+            if (isExact && nowMs - exactSinceMs >= stablePeriodMs) {
+                return true;
+            } else if (!isExact && isOverdue) {
+                List<ResultOracle.Difference> differences = requireNoWrongResult();
+                endRunIfFalse(assumptions.findFalseProgressAssumption());
+                simulation.failProperty(
+                        areAllTasksRunning() ? "ExactOrHalted" : "RunningOrHalted",
+                        differences.size() + " differences, first " + differences.stream().limit(1).map(ResultOracle.Difference::description).toList()
+                                + "; " + history.getBufferedCount() + " records are buffered, and the workers report " + fleet.describeWorkers());
+            } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
+                new ClockCorrection(environment, fleet, history, producer).correctSlowClocks();
+            }
+        }
+    }
+
+    /** Returns the differences that further processing or a recovery can remove. */
+    private List<ResultOracle.Difference> requireNoWrongResult() {
+        endRunIfFalse(assumptions.findFalseSafetyAssumption());
+        List<ResultOracle.Difference> differences = oracle.listDifferences();
+        differences.stream()
+                .filter(ResultOracle.Difference::isFinal)
+                .forEach(difference -> simulation.failProperty("NoWrongResult", difference.description()));
+        return differences;
+    }
+
+    /**
+     * A copy can also halt for a while on a failing disk, so without a halt record it counts only when {@code isOverdue}. The
+     * report of an output's blocked readers counts as a halt.
+     */
+    private boolean isHalted(boolean isOverdue) {
+        List<WorkerStatus> statuses = fleet.listStatuses();
+        boolean hasHaltedCopy = streamTasks().anyMatch(task -> fleet.countCopies(task, PhaseName.HALTED) > 0);
+        return (!statuses.isEmpty() && statuses.stream().allMatch(status -> status.fault() != null))
+                || (hasHaltedCopy && (isOverdue || hasHaltRecord())) || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION)
+                || (isOverdue && statuses.stream().anyMatch(status -> status.fault() != null));
+    }
+
+    private boolean areAllTasksRunning() {
+        return fleet.listStatuses().size() == fleet.listEnabled().size()
+                && fleet.listStatuses().stream().allMatch(status -> status.fault() == null)
+                && streamTasks().allMatch(task -> fleet.countCopies(task, PhaseName.RUNNING) == 1
+                        && fleet.countCopies(task, PhaseName.HALTED) == 0
+                        && fleet.countCopies(task, PhaseName.RESTORING) == 0);
+    }
+
+    /** Shows that no damage is left that only a disk had hidden. */
+    private void rebuildTasks() {
+        environment.recorder().record(new Event.ResultsExact());
+        environment.recorder().note("final rebuild", "every disk is lost");
+        fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed())));
+        if (!awaitOutcome()) {
+            simulation.failProperty("NoDamageIsLeft", lastHaltReason + "; " + fleet.describeWorkers());
+        }
+        profile.incidents().stream().flatMap(List::stream).forEach(damage -> environment.recorder().note("exact after: " + damage, ""));
+    }
+
+    private IntStream streamTasks() {
+        return IntStream.range(0, environment.scenario().taskCount());
+    }
+}

@@ -1,0 +1,316 @@
+package dev.attest.faults.simulation.oracle;
+import java.util.stream.Stream;
+
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.Step;
+import dev.attest.faults.simulation.workload.Result;
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.log.Topics;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares what {@link Readers} get with the steps behind each task's last commit. The results are exact if those steps
+ * cover each readable input once, and each output partition has exactly their results, in order. Only an accepted {@link
+ * Deviation} excuses a difference, and a repeat must be accepted before it is written.
+ *
+ * <p>Records are compared by identity, since a damaged log uses an offset several times.
+ */
+public final class ResultOracle implements SimulatedCluster.Listener {
+    /** {@code isFinal} is true for a wrong result that no later halt or plan can excuse. */
+    public record Difference(boolean isFinal, String description) {}
+
+    private record Route(int task, TopicPartition output) {}
+
+    private record Content(Route route, String text) {}
+
+    private final Scheduler scheduler;
+    private final SimulatedCluster cluster;
+    private final Workload workload;
+    private final Topics topics;
+    private final History history;
+    private final int taskCount;
+    private final Readers readers;
+    private final Acceptances acceptances = new Acceptances();
+    private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> committedInputs = new HashMap<>();
+    private final Map<ConsumerRecord<byte[], byte[]>, ConsumerRecord<byte[], byte[]>> originals = new HashMap<>();
+    private final Map<ConsumerRecord<byte[], byte[]>, Long> writeTimesMs = new HashMap<>();
+    private final Map<ConsumerRecord<byte[], byte[]>, Content> contents = new HashMap<>();
+    private final Map<Step, Long> commitTimesMs = new HashMap<>();
+
+    /** The imports that a commit has covered, so that the command has succeeded. */
+    private final List<ConsumerRecord<byte[], byte[]>> confirmedImports = new ArrayList<>();
+
+    /** Has the results of all steps, also of those that no task has continued. */
+    private final Map<Content, List<ConsumerRecord<byte[], byte[]>>> causes = new HashMap<>();
+
+    private boolean isRetainedInputExcused = true;
+
+    public ResultOracle(Scheduler scheduler, SimulatedCluster cluster, Workload workload, History history, int taskCount) {
+        this.scheduler = scheduler;
+        this.cluster = cluster;
+        this.workload = workload;
+        this.history = history;
+        this.taskCount = taskCount;
+        topics = workload.getProgram().getTopics();
+        readers = new Readers(cluster);
+    }
+
+    /** Must see each event after the {@link History} has. */
+    public void observeEvent(Event event) {
+        if (event instanceof Event.Committed committed) {
+            Step step = history.getLastStep(committed.partition());
+            step.listInputs().stream()
+                    .filter(input -> topics.managed().contains(input.topic()) && !topics.outputs().contains(input.topic()))
+                    .forEach(confirmedImports::add);
+            commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
+            step.getResults().forEach(result -> causes.computeIfAbsent(getContent(committed.partition(), result), content -> new ArrayList<>())
+                    .addAll(result.causes().stream().map(this::getOriginal).toList()));
+        }
+    }
+
+    @Override
+    public void onCommit(@Nullable UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records) {
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            if (topics.outputs().contains(record.topic())) {
+                writeTimesMs.put(record, scheduler.getMonotonicMs());
+            }
+            if (topics.inputs().contains(record.topic())) {
+                committedInputs.computeIfAbsent(getPartition(record), name -> new ArrayList<>()).add(record);
+            }
+        }
+    }
+
+    @Override
+    public void beforeDeletion(SimulatedPartition partition, long endOffset) {
+        String topic = partition.getName().topic();
+        if (topics.inputs().contains(topic) || topics.outputs().contains(topic)) {
+            readers.readBeforeDeletion(partition, endOffset);
+        }
+    }
+
+    /** Makes a mirror's {@code copy} count as the same input as {@code original}. */
+    public void addCopy(ConsumerRecord<byte[], byte[]> copy, ConsumerRecord<byte[], byte[]> original) {
+        originals.put(copy, getOriginal(original));
+    }
+
+    /** Lets acceptances excuse only the input that Kafka no longer has. */
+    public void requireExactRetainedInput() {
+        isRetainedInputExcused = false;
+    }
+
+    /** Applies to every record that has had an offset in the range so far. */
+    public void acceptDeviation(Deviation deviation) {
+        Set<ConsumerRecord<byte[], byte[]>> excluded = isRetainedInputExcused
+                ? Set.of()
+                : cluster.getPartition(deviation.input()).readCommitted(0).stream().map(this::getOriginal).collect(Collectors.toSet());
+        acceptances.addAcceptance(
+                deviation.kind(),
+                deviation.input().partition(),
+                committedInputs.getOrDefault(deviation.input(), List.of()).stream()
+                        .filter(input -> input.offset() >= deviation.startOffset() && input.offset() < deviation.endOffset())
+                        .map(this::getOriginal)
+                        .filter(input -> !excluded.contains(input))
+                        .toList(),
+                scheduler.getMonotonicMs());
+    }
+
+    /** Returns the offset after the last record of {@code input} that is in its task's state, or else its start. */
+    public long findProcessedEnd(TopicPartition input) {
+        Set<ConsumerRecord<byte[], byte[]>> processed = history.listLineage(input.partition()).stream()
+                .flatMap(step -> step.listInputs().stream())
+                .map(this::getOriginal)
+                .collect(Collectors.toSet());
+        return cluster.getPartition(input).readCommitted(0).stream()
+                .filter(record -> processed.contains(getOriginal(record)))
+                .mapToLong(record -> record.offset() + 1)
+                .max()
+                .orElse(cluster.getPartition(input).getOffsets().start());
+    }
+
+    /** Requires that all topics exist. */
+    public List<Difference> listDifferences() {
+        Comparison comparison = new Comparison();
+        for (int task = 0; task < taskCount; task++) {
+            comparison.compareInputs(task);
+        }
+        comparison.compareResults();
+        return comparison.differences;
+    }
+
+    private final class Comparison {
+        final List<Difference> differences = new ArrayList<>();
+        final Map<Route, List<Content>> expectedResults = new LinkedHashMap<>();
+
+        final Map<TopicPartition, Set<Content>> storedContents = new HashMap<>();
+
+        /** The step that has put each input into the state. */
+        final Map<ConsumerRecord<byte[], byte[]>, Step> steps = new HashMap<>();
+
+        void compareInputs(int task) {
+            for (Step step : history.listLineage(task)) {
+                for (ConsumerRecord<byte[], byte[]> input : step.listInputs()) {
+                    if (steps.put(getOriginal(input), step) != null
+                            && !isRepeatAccepted(task, List.of(getOriginal(input)), getCommitTimeMs(step))) {
+                        differences.add(new Difference(true, "the state has " + describeRecord(input) + " twice"));
+                    }
+                }
+                step.getResults().stream()
+                        .map(result -> getContent(task, result))
+                        .forEach(content -> expectedResults.computeIfAbsent(content.route(), route -> new ArrayList<>()).add(content));
+            }
+            Stream.concat(topics.inputs().stream()
+                    .flatMap(topic -> readers.readRecords(new TopicPartition(topic, task)).stream()), confirmedImports.stream().filter(input -> input.partition() == task))
+                    .filter(input -> !steps.containsKey(getOriginal(input))
+                            && !isAccepted(Deviation.Kind.LOST_INPUT, task, List.of(getOriginal(input))))
+                    .forEach(input -> differences.add(new Difference(false, "the state lacks " + describeRecord(input))));
+        }
+
+        void compareResults() {
+            Map<Route, List<ConsumerRecord<byte[], byte[]>>> actualResults = new LinkedHashMap<>();
+            expectedResults.keySet().forEach(route -> actualResults.put(route, new ArrayList<>()));
+            cluster.listPartitions().stream()
+                    .filter(partition -> topics.outputs().contains(partition.getName().topic()))
+                    .flatMap(partition -> readers.readRecords(partition.getName()).stream())
+                    .forEach(record -> actualResults.computeIfAbsent(getContent(record).route(), route -> new ArrayList<>()).add(record));
+            Set<Content> unstable = readers.getUnstableRecords().stream()
+                    .filter(record -> topics.outputs().contains(record.topic()))
+                    .map(ResultOracle.this::getContent)
+                    .collect(Collectors.toSet());
+            actualResults.forEach((route, actual) -> {
+                List<Content> expected = expectedResults.getOrDefault(route, List.of());
+                compareCounts(expected, actual, unstable);
+                compareOrder(expected, actual);
+            });
+        }
+
+        private void compareCounts(List<Content> expected, List<ConsumerRecord<byte[], byte[]>> actual, Set<Content> unstable) {
+            Map<Content, Integer> missingCounts = countContents(expected);
+            for (ConsumerRecord<byte[], byte[]> record : actual) {
+                Content content = getContent(record);
+                if (!missingCounts.containsKey(content)) {
+                    checkOrphan(record, content);
+                } else if (missingCounts.merge(content, -1, Integer::sum) < 0
+                        && !isRepeatAccepted(content.route().task(), getCauses(content), writeTimesMs.getOrDefault(record, 0L))) {
+                    differences.add(new Difference(true, "a result is repeated: " + describeRecord(record) + ", " + describeContent(content)));
+                }
+            }
+            missingCounts.forEach((content, count) -> {
+                if (count > 0
+                        && !unstable.contains(content)
+                        && !isAccepted(Deviation.Kind.LOST_RESULTS, content.route().task(), getCauses(content))
+                        && !isAccepted(Deviation.Kind.LOST_INPUT, content.route().task(), getCauses(content))) {
+                    differences.add(new Difference(false, "a result is " + (isStored(content) ? "aborted or unstable" : "missing") + " in " + content.route().output() + ": " + describeContent(content)));
+                }
+            });
+        }
+
+        private boolean isStored(Content content) {
+            return storedContents.computeIfAbsent(content.route().output(), output -> cluster.getPartition(output).readUncommitted(0).stream()
+                            .map(ResultOracle.this::getContent)
+                            .collect(Collectors.toSet()))
+                    .contains(content);
+        }
+
+        /** Checks a readable result that the state does not imply. */
+        private void checkOrphan(ConsumerRecord<byte[], byte[]> record, Content content) {
+            int task = content.route().task();
+            List<ConsumerRecord<byte[], byte[]>> inputs = getCauses(content);
+            long repeatTimeMs = inputs.stream()
+                    .filter(steps::containsKey)
+                    .map(steps::get)
+                    .filter(step -> step.getResults().stream().anyMatch(Result::isWritten))
+                    .mapToLong(step -> Math.max(getCommitTimeMs(step), writeTimesMs.getOrDefault(record, 0L)))
+                    .min()
+                    .orElse(Acceptances.NEVER);
+            boolean isRepeated = repeatTimeMs != Acceptances.NEVER;
+            if (!isRepeatAccepted(task, inputs, isRepeated ? repeatTimeMs : scheduler.getMonotonicMs())
+                    && !isAccepted(Deviation.Kind.LOST_INPUT, task, inputs)) {
+                differences.add(new Difference(
+                        isRepeated,
+                        (isRepeated ? "an input has two different results: " : "the state does not imply a result: ")
+                                + describeRecord(record) + ", " + describeContent(content)));
+            }
+        }
+
+        /** The last copies of the results must be in order, so that readers end with the current totals. */
+        private void compareOrder(List<Content> expected, List<ConsumerRecord<byte[], byte[]>> actual) {
+            Map<Content, Integer> counts = countContents(expected);
+            Set<Content> seen = new HashSet<>();
+            int expectedEnd = expected.size();
+            for (int index = actual.size() - 1; index >= 0; index--) {
+                Content content = getContent(actual.get(index));
+                if (counts.getOrDefault(content, 0) == 1 && seen.add(content)) {
+                    expectedEnd = expected.subList(0, expectedEnd).lastIndexOf(content);
+                    if (expectedEnd < 0) {
+                        differences.add(new Difference(
+                                false, "an earlier result follows " + describeRecord(actual.get(index)) + ", " + describeContent(content)));
+                        return;
+                    }
+                }
+            }
+        }
+    }
+
+    private static Map<Content, Integer> countContents(List<Content> contents) {
+        Map<Content, Integer> counts = new LinkedHashMap<>();
+        contents.forEach(content -> counts.merge(content, 1, Integer::sum));
+        return counts;
+    }
+
+    private boolean isAccepted(Deviation.Kind kind, int task, List<ConsumerRecord<byte[], byte[]>> inputs) {
+        return acceptances.findTimeMs(kind, task, inputs) != Acceptances.NEVER;
+    }
+
+    private boolean isRepeatAccepted(int task, List<ConsumerRecord<byte[], byte[]>> inputs, long repeatTimeMs) {
+        return acceptances.findTimeMs(Deviation.Kind.REPEATED_RESULTS, task, inputs) <= repeatTimeMs;
+    }
+
+    private long getCommitTimeMs(Step step) {
+        return commitTimesMs.getOrDefault(step, 0L);
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> getCauses(Content content) {
+        return causes.getOrDefault(content, List.of());
+    }
+
+    private ConsumerRecord<byte[], byte[]> getOriginal(ConsumerRecord<byte[], byte[]> input) {
+        return originals.getOrDefault(input, input);
+    }
+
+    private Content getContent(ConsumerRecord<byte[], byte[]> output) {
+        return contents.computeIfAbsent(
+                output,
+                record -> new Content(new Route(workload.getSourcePartition(record), getPartition(record)), workload.describeResult(record)));
+    }
+
+    private static Content getContent(int task, Result result) {
+        return new Content(new Route(task, result.partition()), result.content());
+    }
+
+    private String describeContent(Content content) {
+        return "of " + getCauses(content).stream().limit(3).map(ResultOracle::describeRecord).toList() + ": " + content.text();
+    }
+
+    private static TopicPartition getPartition(ConsumerRecord<byte[], byte[]> record) {
+        return new TopicPartition(record.topic(), record.partition());
+    }
+
+    private static String describeRecord(ConsumerRecord<byte[], byte[]> record) {
+        return "offset " + record.offset() + " of " + getPartition(record);
+    }
+}
