@@ -25,7 +25,9 @@ final class Assumptions {
 
     private void inspectCluster() {
         Topics topics = environment.getTopics();
-        boolean hasMatchingResults = environment.workload() instanceof PaymentsWorkload && !hasLostInput && hasRecords(topics.outputs().get(0));
+        boolean hasMatchingResults = environment.workload() instanceof PaymentsWorkload
+                && !hasLostInput
+                && hasRecords(topics.outputs().get(0));
         looksNew |= !cluster.isStateFlagSet()
                 && cluster.getGroupOffsets().isEmpty()
                 && !hasRecords(topics.getChangelog())
@@ -34,7 +36,8 @@ final class Assumptions {
 
     private boolean hasRecords(String topic) {
         return cluster.listPartitions().stream()
-                .anyMatch(partition -> partition.getName().topic().equals(topic) && !partition.readCommitted(0).isEmpty());
+                .anyMatch(partition -> partition.getName().topic().equals(topic)
+                        && !partition.readCommitted(0).isEmpty());
     }
 
     void observeEvent(Event event) {
@@ -44,11 +47,16 @@ final class Assumptions {
             inspectCluster();
         } else if (event instanceof Event.LogRepaired) {
             looksNew = false;
-        } else if (event instanceof Event.ControlAppended appended && appended.record() instanceof ControlRecord.Identity) {
+        } else if (event instanceof Event.ControlAppended appended
+                && appended.record() instanceof ControlRecord.Identity) {
             hasStartedAsNew |= looksNew
                     && fleet.machines().stream()
                             .anyMatch(machine -> machine.isEnabled()
-                                    && machine.getDisk().damagedPartitions().containsAll(machine.getDisk().durableSequences().keySet()));
+                                    && machine.getDisk()
+                                            .damagedPartitions()
+                                            .containsAll(machine.getDisk()
+                                                    .durableSequences()
+                                                    .keySet()));
         }
     }
 

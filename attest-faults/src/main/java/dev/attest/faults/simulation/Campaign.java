@@ -1,10 +1,9 @@
 package dev.attest.faults.simulation;
-import dev.attest.testkit.simulation.Scheduler;
-import java.util.function.Function;
-import java.util.List;
 
 import dev.attest.faults.simulation.history.Coverage;
+import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -35,10 +35,13 @@ public final class Campaign implements Callable<Integer> {
     @Option(
             names = "--damage",
             paramLabel = "REGEX",
-            description = "Give every run damage of the kinds that match, such as '.*' or 'TRUNCATE_(OUTPUT|CHANGELOG)'.")
+            description =
+                    "Give every run damage of the kinds that match, such as '.*' or 'TRUNCATE_(OUTPUT|CHANGELOG)'.")
     private @Nullable String damageRegex;
 
-    @Option(names = "--checkpointed", description = "Apply all kinds of --damage once, when every disk has every last commit.")
+    @Option(
+            names = "--checkpointed",
+            description = "Apply all kinds of --damage once, when every disk has every last commit.")
     private boolean isCheckpointed;
 
     @Option(names = "--until-halt", description = "End each run with --damage at its first halt, without a recovery.")
@@ -123,7 +126,8 @@ public final class Campaign implements Callable<Integer> {
         }
         List<Damage> kinds = Damage.selectKinds(damageRegex);
         return random -> {
-            DamageProfile profile = isCheckpointed ? DamageProfile.drawCheckpointed(random, kinds) : DamageProfile.draw(random, kinds);
+            DamageProfile profile =
+                    isCheckpointed ? DamageProfile.drawCheckpointed(random, kinds) : DamageProfile.draw(random, kinds);
             return endsAtHalt ? profile.withoutOperator() : profile;
         };
     }

@@ -47,7 +47,8 @@ record Damage(Operation operation, Target target) {
 
     /** Returns the kinds whose names, such as {@code TRUNCATE_OUTPUT}, match {@code regex}. */
     static List<Damage> selectKinds(String regex) {
-        List<Damage> kinds = ALL.stream().filter(damage -> damage.toString().matches(regex)).toList();
+        List<Damage> kinds =
+                ALL.stream().filter(damage -> damage.toString().matches(regex)).toList();
         if (kinds.isEmpty()) {
             throw new IllegalArgumentException(regex + " matches none of " + ALL);
         }

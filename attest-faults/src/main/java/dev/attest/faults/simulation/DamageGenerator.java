@@ -1,5 +1,4 @@
 package dev.attest.faults.simulation;
-import dev.attest.log.BatchHeader;
 
 import dev.attest.faults.simulation.Damage.Operation;
 import dev.attest.faults.simulation.Damage.Target;
@@ -7,6 +6,7 @@ import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.oracle.ResultOracle;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.LogDescription;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.ProducerRecords;
@@ -115,7 +115,10 @@ final class DamageGenerator {
 
     private List<String> drawTopics(Damage damage) {
         List<String> candidates = switch (damage.target()) {
-            case OUTPUT -> topics.outputs().stream().filter(topic -> !topics.managed().contains(topic)).toList();
+            case OUTPUT ->
+                topics.outputs().stream()
+                        .filter(topic -> !topics.managed().contains(topic))
+                        .toList();
             case INPUT -> environment.listExternalInputs();
             case MANAGED -> topics.managed();
             case CHANGELOG -> List.of(topics.getChangelog());
@@ -136,7 +139,9 @@ final class DamageGenerator {
     }
 
     private List<SimulatedPartition> listPartitions(String topic) {
-        return cluster.listPartitions().stream().filter(partition -> partition.getName().topic().equals(topic)).toList();
+        return cluster.listPartitions().stream()
+                .filter(partition -> partition.getName().topic().equals(topic))
+                .toList();
     }
 
     private long drawLossStartMs(long commonStartMs) {
@@ -168,15 +173,20 @@ final class DamageGenerator {
         if (offset < range.end()) {
             String boundary = describeBoundary(partition.listBatchHeaders(offset));
             environment.recorder().note("tail lost " + boundary, "");
-            recordDamage(damage, partition.getName() + " from offset " + offset + " to " + range.end() + " " + boundary, listTasks(damage, partition));
+            recordDamage(
+                    damage,
+                    partition.getName() + " from offset " + offset + " to " + range.end() + " " + boundary,
+                    listTasks(damage, partition));
         }
         partition.truncateTo(offset);
         // The owner of an input ends its hanging transactions. An operator can end those of the application.
         if (damage.target() == Target.INPUT || (damage.target() == Target.OUTPUT && scheduler.drawChance(0.15))) {
-            scheduler.schedule(scheduler.drawLogUniform(2_000), () -> cluster.findHangingTransactions(partition).forEach(open -> {
-                environment.recorder().note("hanging transaction aborted", open + " in " + partition.getName());
-                partition.abortOpenTransaction(open.producerId());
-            }));
+            scheduler.schedule(
+                    scheduler.drawLogUniform(2_000),
+                    () -> cluster.findHangingTransactions(partition).forEach(open -> {
+                        environment.recorder().note("hanging transaction aborted", open + " in " + partition.getName());
+                        partition.abortOpenTransaction(open.producerId());
+                    }));
         }
     }
 
@@ -184,24 +194,33 @@ final class DamageGenerator {
         if (!lostBatches.isEmpty() && lostBatches.get(0).isMarker()) {
             return "at a marker";
         }
-        return !lostBatches.isEmpty() && lostBatches.get(0).baseSequence() > 0 ? "inside a transaction" : "between transactions";
+        return !lostBatches.isEmpty() && lostBatches.get(0).baseSequence() > 0
+                ? "inside a transaction"
+                : "between transactions";
     }
 
     /** A worker has no cause to halt for deleted records that its last commit does not need. */
     private void trimPartition(Damage damage, SimulatedPartition partition) {
         OffsetRange range = partition.getOffsets();
         int task = partition.getName().partition();
-        long offset = range.end() - (scheduler.drawChance(0.4) ? 0 : scheduler.drawLogUniform(range.end() - range.start()));
-        long firstNeededOffset = damage.target() == Target.INPUT ? history.getFirstUnprocessed(partition.getName().topic(), task) : range.start();
+        long offset =
+                range.end() - (scheduler.drawChance(0.4) ? 0 : scheduler.drawLogUniform(range.end() - range.start()));
+        long firstNeededOffset = damage.target() == Target.INPUT
+                ? history.getFirstUnprocessed(partition.getName().topic(), task)
+                : range.start();
         if (offset > range.start()) {
-            recordDamage(damage, partition.getName() + " up to offset " + offset, offset > firstNeededOffset ? listTasks(damage, partition) : List.of());
+            recordDamage(
+                    damage,
+                    partition.getName() + " up to offset " + offset,
+                    offset > firstNeededOffset ? listTasks(damage, partition) : List.of());
         }
         partition.deleteBefore(offset);
     }
 
     private void deleteTopic(Damage damage, String topic) {
         recordDamage(damage, topic, listTasks());
-        LogDescription.Topic description = Objects.requireNonNull(cluster.describeTopics(List.of(topic)).topics().get(topic));
+        LogDescription.Topic description = Objects.requireNonNull(
+                cluster.describeTopics(List.of(topic)).topics().get(topic));
         List<SimulatedPartition> deleted = listPartitions(topic);
         cluster.deleteTopic(topic);
         pendingCreations.put(topic, () -> {
@@ -223,7 +242,8 @@ final class DamageGenerator {
         SimulatedTransaction transaction = cluster.beginTransaction();
         for (SimulatedPartition partition : deleted) {
             for (long offset = 0; offset < partition.getOffsets().end(); offset++) {
-                transaction.append(new ProducerRecord<>(partition.getName().topic(), partition.getName().partition(), null, null));
+                transaction.append(new ProducerRecord<>(
+                        partition.getName().topic(), partition.getName().partition(), null, null));
             }
         }
         transaction.abort();
@@ -251,15 +271,28 @@ final class DamageGenerator {
         createMissingTopics();
         hasSwitchedToMirror = true;
         cluster.setClusterId("mirror-" + scheduler.getMonotonicMs());
-        cluster.createTopic(topics.getChangelog(), environment.scenario().taskCount(), environment.scenario().maxRecordBytes());
+        cluster.createTopic(
+                topics.getChangelog(),
+                environment.scenario().taskCount(),
+                environment.scenario().maxRecordBytes());
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
         List<SimulatedPartition> partitions = listPartitions(topic);
         partitions.forEach(partition -> records.addAll(partition.readCommitted(0)));
         cluster.createTopic(topic, partitions.size(), 1 << 20);
         for (ConsumerRecord<byte[], byte[]> record : records) {
             long offset = cluster.append(ProducerRecords.createRecord(
-                    topic, record.partition(), record.timestamp(), record.key(), record.value(), List.of(record.headers().toArray())));
-            oracle.addCopy(environment.getPartition(topic, record.partition()).readCommitted(offset).get(0), record);
+                    topic,
+                    record.partition(),
+                    record.timestamp(),
+                    record.key(),
+                    record.value(),
+                    List.of(record.headers().toArray())));
+            oracle.addCopy(
+                    environment
+                            .getPartition(topic, record.partition())
+                            .readCommitted(offset)
+                            .get(0),
+                    record);
         }
     }
 
@@ -269,8 +302,12 @@ final class DamageGenerator {
                 long offset = samples.findTransactionLogOffset(lossStartMs);
                 long salt = environment.drawSeed();
                 double share = scheduler.drawElement(List.of(0.3, 1.0));
-                recordDamage(damage, "since " + lossStartMs + " ms", offset < cluster.getTransactionLog().getEndOffset() ? listTasks() : List.of());
-                cluster.getTransactionLog().truncateTo(offset, id -> new SplittableRandom(salt + id.hashCode()).nextDouble() < share);
+                recordDamage(
+                        damage,
+                        "since " + lossStartMs + " ms",
+                        offset < cluster.getTransactionLog().getEndOffset() ? listTasks() : List.of());
+                cluster.getTransactionLog()
+                        .truncateTo(offset, id -> new SplittableRandom(salt + id.hashCode()).nextDouble() < share);
             }
             case DELETE -> cluster.expireTransactionalIds();
             default -> cluster.getTransactionLog().moveCoordinator();
@@ -291,9 +328,10 @@ final class DamageGenerator {
             if (scheduler.drawChance(probability)) {
                 List<StateDisk> disks = Objects.requireNonNull(earlierDisks.get(machine));
                 StateDisk replaced = machine.getDisk();
-                machine.replaceDisk(damage.operation() == Operation.TRUNCATE
-                        ? disks.remove(scheduler.getRandom().nextInt(disks.size()))
-                        : StateDisk.createEmpty(environment.drawSeed()));
+                machine.replaceDisk(
+                        damage.operation() == Operation.TRUNCATE
+                                ? disks.remove(scheduler.getRandom().nextInt(disks.size()))
+                                : StateDisk.createEmpty(environment.drawSeed()));
                 // It can return in a later incident, with commits that the log has lost in this one.
                 disks.add(replaced);
             }
@@ -309,7 +347,10 @@ final class DamageGenerator {
         boolean hasStage = topics.outputs().stream().anyMatch(topics.inputs()::contains);
         return damage.target() == Target.HEARTBEAT
                 ? List.of()
-                : hasStage || damage.target() == Target.CONTROL || listPartitions(partition.getName().topic()).size() != environment.scenario().taskCount()
+                : hasStage
+                                || damage.target() == Target.CONTROL
+                                || listPartitions(partition.getName().topic()).size()
+                                        != environment.scenario().taskCount()
                         ? listTasks()
                         : List.of(partition.getName().partition());
     }

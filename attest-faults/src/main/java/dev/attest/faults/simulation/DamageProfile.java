@@ -1,11 +1,11 @@
 package dev.attest.faults.simulation;
-import java.util.function.Predicate;
 
 import dev.attest.faults.simulation.Damage.Operation;
 import dev.attest.testkit.simulation.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -17,7 +17,12 @@ import java.util.stream.Stream;
  * @param hasSharedOutput whether the output of the payments job has another partition count than its input
  * @param endsAtHalt whether the run has no operator, so that it tests only the detection
  */
-record DamageProfile(List<List<Damage>> incidents, boolean isCheckpointed, boolean hasImports, boolean hasSharedOutput, boolean endsAtHalt) {
+record DamageProfile(
+        List<List<Damage>> incidents,
+        boolean isCheckpointed,
+        boolean hasImports,
+        boolean hasSharedOutput,
+        boolean endsAtHalt) {
     /** Combinations that a checkpoint on every disk makes recoverable, like each single kind. */
     private static final List<List<Damage>> RECOVERABLE_PAIRS = Stream.of(
                     "(TRUNCATE|APPEND)_CHANGELOG",
@@ -32,7 +37,9 @@ record DamageProfile(List<List<Damage>> incidents, boolean isCheckpointed, boole
     }
 
     boolean keepsStateAndResults() {
-        return isCheckpointed && !hasDamage(damage -> damage.target() == Damage.Target.OUTPUT || damage.target() == Damage.Target.MANAGED);
+        return isCheckpointed
+                && !hasDamage(
+                        damage -> damage.target() == Damage.Target.OUTPUT || damage.target() == Damage.Target.MANAGED);
     }
 
     boolean hasDamage(Predicate<Damage> isSelected) {
@@ -41,7 +48,8 @@ record DamageProfile(List<List<Damage>> incidents, boolean isCheckpointed, boole
 
     /** Draws incidents that consist of {@code kinds}. */
     static DamageProfile draw(Scheduler scheduler, List<Damage> kinds) {
-        List<Damage> unrestricted = kinds.stream().filter(kind -> !kind.needsCheckpoints()).toList();
+        List<Damage> unrestricted =
+                kinds.stream().filter(kind -> !kind.needsCheckpoints()).toList();
         List<List<Damage>> checkpointed = listCheckpointedIncidents(kinds);
         if (unrestricted.isEmpty() || (!checkpointed.isEmpty() && scheduler.drawChance(0.25))) {
             return drawCheckpointed(scheduler, scheduler.drawElement(checkpointed));
@@ -59,12 +67,21 @@ record DamageProfile(List<List<Damage>> incidents, boolean isCheckpointed, boole
     static List<List<Damage>> listCheckpointedIncidents(List<Damage> kinds) {
         return Stream.concat(
                         RECOVERABLE_PAIRS.stream().filter(kinds::containsAll),
-                        kinds.stream().filter(kind -> kind.target() != Damage.Target.DISK && kind.operation() != Operation.ELECT).map(List::of))
+                        kinds.stream()
+                                .filter(kind ->
+                                        kind.target() != Damage.Target.DISK && kind.operation() != Operation.ELECT)
+                                .map(List::of))
                 .toList();
     }
 
-    private static DamageProfile drawWorkloadOptions(Scheduler scheduler, List<List<Damage>> incidents, boolean isCheckpointed) {
-        return new DamageProfile(incidents, isCheckpointed, scheduler.drawChance(0.4), scheduler.drawChance(0.2), /* endsAtHalt= */ false);
+    private static DamageProfile drawWorkloadOptions(
+            Scheduler scheduler, List<List<Damage>> incidents, boolean isCheckpointed) {
+        return new DamageProfile(
+                incidents,
+                isCheckpointed,
+                scheduler.drawChance(0.4),
+                scheduler.drawChance(0.2),
+                /* endsAtHalt= */ false);
     }
 
     /** One cause, such as a power loss or a cleanup script, tends to apply one operation to several targets. */

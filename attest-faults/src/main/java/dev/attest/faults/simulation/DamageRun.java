@@ -1,24 +1,25 @@
 package dev.attest.faults.simulation;
-import dev.attest.task.Verdict;
-import org.jspecify.annotations.Nullable;
-import dev.attest.plan.RefusalException;
-import dev.attest.control.ControlRecord;
-import dev.attest.control.ControlCodec;
-import java.nio.ByteBuffer;
-import java.util.HashSet;
-import java.util.Set;
 
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.Damage.Operation;
 import dev.attest.faults.simulation.Damage.Target;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.oracle.ResultOracle;
+import dev.attest.plan.RefusalException;
+import dev.attest.runtime.Stall;
 import dev.attest.task.PhaseName;
+import dev.attest.task.Verdict;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.worker.WorkerStatus;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The course of a run with damage. After the incidents, the results must become exact, or the workers must halt and the
@@ -64,7 +65,12 @@ final class DamageRun {
         environment = simulation.getEnvironment();
         scheduler = environment.scheduler();
         fleet = simulation.getFleet();
-        oracle = new ResultOracle(scheduler, environment.cluster(), environment.workload(), history, environment.scenario().taskCount());
+        oracle = new ResultOracle(
+                scheduler,
+                environment.cluster(),
+                environment.workload(),
+                history,
+                environment.scenario().taskCount());
         if (profile.keepsStateAndResults()) {
             oracle.requireExactRetainedInput();
         }
@@ -121,7 +127,9 @@ final class DamageRun {
     }
 
     private void runFaults() {
-        simulation.runFaults(environment.scenario().faults(), scheduler.getRandom().nextLong(environment.scenario().faultPeriodMs()));
+        simulation.runFaults(
+                environment.scenario().faults(),
+                scheduler.getRandom().nextLong(environment.scenario().faultPeriodMs()));
     }
 
     /** Returns true when the results are exact, and false after a halt that has no recovery in place. */
@@ -141,7 +149,10 @@ final class DamageRun {
             List<Machine> enabled = fleet.listEnabled();
             enabled.forEach(machine -> machine.setEnabled(false));
             fleet.listProcesses().forEach(WorkerProcess::requestStop);
-            simulation.await("HaltedWorkersStop", OUTCOME_TIMEOUT_MS, () -> fleet.listProcesses().isEmpty());
+            simulation.await(
+                    "HaltedWorkersStop",
+                    OUTCOME_TIMEOUT_MS,
+                    () -> fleet.listProcesses().isEmpty());
             boolean isRecovered = !profile.endsAtHalt() && recoverApplication(enabled);
             requireNoWrongResult();
             if (!isRecovered) {
@@ -157,7 +168,8 @@ final class DamageRun {
 
     /** The commands may refuse only if partitions were added, or if neither the changelog nor a disk need have a task's state. */
     private boolean recoverApplication(List<Machine> machines) {
-        boolean lacksCopy = streamTasks().anyMatch(task -> machines.stream().noneMatch(machine -> hasCopy(machine.getDisk(), task)));
+        boolean lacksCopy = streamTasks()
+                .anyMatch(task -> machines.stream().noneMatch(machine -> hasCopy(machine.getDisk(), task)));
         try {
             operator.recoverApplication(machines, generator.takeMirrorSwitch());
             return true;
@@ -175,12 +187,16 @@ final class DamageRun {
     }
 
     private static boolean hasCopy(StateDisk disk, int task) {
-        return disk.durableSequences().containsKey(task) && !disk.damagedPartitions().contains(task);
+        return disk.durableSequences().containsKey(task)
+                && !disk.damagedPartitions().contains(task);
     }
 
     private boolean hasHaltRecord() {
         Set<ByteBuffer> keys = new HashSet<>();
-        for (var record : environment.cluster().getPartition(environment.getTopics().getControl()).readCommitted(0)) {
+        for (var record : environment
+                .cluster()
+                .getPartition(environment.getTopics().getControl())
+                .readCommitted(0)) {
             if (record.value() == null) {
                 keys.remove(ByteBuffer.wrap(record.key()));
             } else if (ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Halt) {
@@ -205,7 +221,8 @@ final class DamageRun {
                 requireNoWrongResult();
                 return false;
             }
-            boolean isExact = areAllTasksRunning() && requireNoWrongResult().isEmpty() && history.getBufferedCount() == 0;
+            boolean isExact =
+                    areAllTasksRunning() && requireNoWrongResult().isEmpty() && history.getBufferedCount() == 0;
             exactSinceMs = isExact ? Math.min(exactSinceMs, nowMs) : Long.MAX_VALUE;
             if (isExact && nowMs - exactSinceMs >= stablePeriodMs) {
                 return true;
@@ -214,8 +231,12 @@ final class DamageRun {
                 endRunIfFalse(assumptions.findFalseProgressAssumption());
                 simulation.failProperty(
                         areAllTasksRunning() ? "ExactOrHalted" : "RunningOrHalted",
-                        differences.size() + " differences, first " + differences.stream().limit(1).map(ResultOracle.Difference::description).toList()
-                                + "; " + history.getBufferedCount() + " records are buffered, and the workers report " + fleet.describeWorkers());
+                        differences.size() + " differences, first "
+                                + differences.stream()
+                                        .limit(1)
+                                        .map(ResultOracle.Difference::description)
+                                        .toList() + "; " + history.getBufferedCount()
+                                + " records are buffered, and the workers report " + fleet.describeWorkers());
             } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
                 new ClockCorrection(environment, fleet, history, producer).correctSlowClocks();
             }
@@ -240,16 +261,18 @@ final class DamageRun {
         List<WorkerStatus> statuses = fleet.listStatuses();
         boolean hasHaltedCopy = streamTasks().anyMatch(task -> fleet.countCopies(task, PhaseName.HALTED) > 0);
         return (!statuses.isEmpty() && statuses.stream().allMatch(status -> status.fault() != null))
-                || (hasHaltedCopy && (isOverdue || hasHaltRecord())) || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION)
+                || (hasHaltedCopy && (isOverdue || hasHaltRecord()))
+                || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION)
                 || (isOverdue && statuses.stream().anyMatch(status -> status.fault() != null));
     }
 
     private boolean areAllTasksRunning() {
         return fleet.listStatuses().size() == fleet.listEnabled().size()
                 && fleet.listStatuses().stream().allMatch(status -> status.fault() == null)
-                && streamTasks().allMatch(task -> fleet.countCopies(task, PhaseName.RUNNING) == 1
-                        && fleet.countCopies(task, PhaseName.HALTED) == 0
-                        && fleet.countCopies(task, PhaseName.RESTORING) == 0);
+                && streamTasks()
+                        .allMatch(task -> fleet.countCopies(task, PhaseName.RUNNING) == 1
+                                && fleet.countCopies(task, PhaseName.HALTED) == 0
+                                && fleet.countCopies(task, PhaseName.RESTORING) == 0);
     }
 
     /** Shows that no damage is left that only a disk had hidden. */
@@ -260,7 +283,9 @@ final class DamageRun {
         if (!awaitOutcome()) {
             simulation.failProperty("NoDamageIsLeft", lastHaltReason + "; " + fleet.describeWorkers());
         }
-        profile.incidents().stream().flatMap(List::stream).forEach(damage -> environment.recorder().note("exact after: " + damage, ""));
+        profile.incidents().stream()
+                .flatMap(List::stream)
+                .forEach(damage -> environment.recorder().note("exact after: " + damage, ""));
     }
 
     private IntStream streamTasks() {

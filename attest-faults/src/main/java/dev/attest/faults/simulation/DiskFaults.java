@@ -64,7 +64,8 @@ record DiskFaults(Environment environment, Fleet fleet, FaultSchedule schedule) 
     void damageFile(Machine machine) {
         StateDisk disk = machine.getDisk();
         List<Path> files = disk.device().listFiles().stream()
-                .filter(file -> file.getNameCount() > StateDisk.DIRECTORY.getNameCount() + 1 && !file.startsWith(StateDisk.DIRECTORY.resolve("set-aside")))
+                .filter(file -> file.getNameCount() > StateDisk.DIRECTORY.getNameCount() + 1
+                        && !file.startsWith(StateDisk.DIRECTORY.resolve("set-aside")))
                 .toList();
         if (files.isEmpty() || !disk.foreignPartitions().isEmpty()) {
             return;

@@ -43,15 +43,21 @@ final class EndOffsetSamples {
     }
 
     private Sample findSample(long timeMs) {
-        return Objects.requireNonNullElse(samples.floorEntry(timeMs), samples.firstEntry()).getValue();
+        return Objects.requireNonNullElse(samples.floorEntry(timeMs), samples.firstEntry())
+                .getValue();
     }
 
     private void takeSample() {
         Map<SimulatedPartition, Long> endOffsets = new HashMap<>();
-        cluster.listPartitions().forEach(partition -> endOffsets.put(partition, partition.getOffsets().end()));
+        cluster.listPartitions()
+                .forEach(partition ->
+                        endOffsets.put(partition, partition.getOffsets().end()));
         samples.put(
                 scheduler.getMonotonicMs(),
-                new Sample(endOffsets, cluster.getTransactionLog().getEndOffset(), cluster.getOffsetLog().getEndOffset()));
+                new Sample(
+                        endOffsets,
+                        cluster.getTransactionLog().getEndOffset(),
+                        cluster.getOffsetLog().getEndOffset()));
         samples.headMap(scheduler.getMonotonicMs() - RETENTION_MS).clear();
         scheduler.schedule(INTERVAL_MS, this::takeSample);
     }

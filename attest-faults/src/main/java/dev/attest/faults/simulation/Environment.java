@@ -1,8 +1,8 @@
 package dev.attest.faults.simulation;
-import dev.attest.store.CommitPoint;
 
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Topics;
+import dev.attest.store.CommitPoint;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -29,7 +29,8 @@ record Environment(
 
     /** Returns whether the task's changelog starts early enough to rebuild {@code commit}. */
     boolean hasRebuildStart(int task, CommitPoint commit) {
-        return commit.header().rebuildStart().offset() >= getPartition(getTopics().getChangelog(), task).getOffsets().start();
+        return commit.header().rebuildStart().offset()
+                >= getPartition(getTopics().getChangelog(), task).getOffsets().start();
     }
 
     long drawSeed() {

@@ -1,5 +1,4 @@
 package dev.attest.faults.simulation;
-import java.util.stream.IntStream;
 
 import dev.attest.faults.simulation.Damage.Operation;
 import dev.attest.faults.simulation.Damage.Target;
@@ -10,7 +9,7 @@ import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the instant of each incident, and what the workers do at that instant. */
@@ -47,7 +46,8 @@ final class Incidents {
         environment.recorder().addInvariant(event -> {
             if (event instanceof Event.Verified verified) {
                 lastAcquirerName = verified.copy().workerName();
-            } else if (event instanceof Event.Committed committed && !committed.outputs().isEmpty()) {
+            } else if (event instanceof Event.Committed committed
+                    && !committed.outputs().isEmpty()) {
                 lastCommitMs = scheduler.getMonotonicMs();
             }
         });
@@ -56,11 +56,14 @@ final class Incidents {
     void runIncident(List<Damage> incident, boolean isCheckpointed) {
         generator.copyDisks();
         long lossStartMs = isCheckpointed ? awaitCheckpoints() : awaitInstantUnderLoad(incident);
-        boolean needsDrain = incident.stream().anyMatch(damage -> damage.operation() == Operation.MIRROR || damage.operation() == Operation.APPEND);
+        boolean needsDrain = incident.stream()
+                .anyMatch(damage -> damage.operation() == Operation.MIRROR || damage.operation() == Operation.APPEND);
         if (!needsDrain && scheduler.drawChance(0.5)) {
             generator.applyIncident(incident, lossStartMs);
             environment.recorder().note("incident while workers run", "");
-            if (isCheckpointed && incident.equals(List.of(new Damage(Operation.TRIM, Target.CHANGELOG))) && scheduler.drawChance(0.5)) {
+            if (isCheckpointed
+                    && incident.equals(List.of(new Damage(Operation.TRIM, Target.CHANGELOG)))
+                    && scheduler.drawChance(0.5)) {
                 simulation.await("OwnerRewritesChangelog", CHECKPOINT_TIMEOUT_MS, this::isEveryTaskRebuildable);
             }
             if (pauseEndMs > scheduler.getMonotonicMs()) {
@@ -92,14 +95,18 @@ final class Incidents {
     }
 
     private boolean isEveryTaskRebuildable() {
-        return IntStream.range(0, environment.scenario().taskCount()).allMatch(task -> environment.hasRebuildStart(task, history.getLastStep(task).getCommit()));
+        return IntStream.range(0, environment.scenario().taskCount())
+                .allMatch(task -> environment.hasRebuildStart(
+                        task, history.getLastStep(task).getCommit()));
     }
 
     private boolean isEveryCommitDurable() {
         for (int task = 0; task < environment.scenario().taskCount(); task++) {
             CommitPoint last = history.getLastCommit(task);
             for (Machine machine : fleet.listEnabled()) {
-                if (last == null || machine.getDisk().durableSequences().getOrDefault(task, 0L) != last.header().sequence()) {
+                if (last == null
+                        || machine.getDisk().durableSequences().getOrDefault(task, 0L)
+                                != last.header().sequence()) {
                     return false;
                 }
             }
@@ -141,7 +148,9 @@ final class Incidents {
         }
         long startMs = scheduler.getMonotonicMs();
         for (long count = 1 + scheduler.drawLogUniform(8); count > 0; count--) {
-            fleet.listProcesses().stream().filter(process -> process.getName().equals(lastAcquirerName)).forEach(process -> process.crash(false));
+            fleet.listProcesses().stream()
+                    .filter(process -> process.getName().equals(lastAcquirerName))
+                    .forEach(process -> process.crash(false));
             lastAcquirerName = null;
             scheduler.runUntil(() -> lastAcquirerName != null, TRIGGER_TIMEOUT_MS);
         }
@@ -153,7 +162,9 @@ final class Incidents {
                 scheduler.schedule(pauseMs, process.pause());
                 process.getConnection().setRoutesDown(controlFetch::equals);
                 pauseEndMs = scheduler.getMonotonicMs() + pauseMs + 1_000;
-                scheduler.schedule(pauseEndMs - scheduler.getMonotonicMs(), () -> process.getConnection().setRoutesDown(route -> false));
+                scheduler.schedule(
+                        pauseEndMs - scheduler.getMonotonicMs(),
+                        () -> process.getConnection().setRoutesDown(route -> false));
             }
         }
         return startMs;

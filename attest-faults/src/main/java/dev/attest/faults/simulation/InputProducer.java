@@ -1,6 +1,6 @@
 package dev.attest.faults.simulation;
-import dev.attest.faults.simulation.workload.PaymentsWorkload;
 
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedTransaction;
@@ -67,7 +67,11 @@ final class InputProducer {
 
     private void appendImport(PaymentsWorkload payments) {
         ProducerRecord<byte[], byte[]> batch = payments.createImport(environment.drawPartition());
-        if (!environment.cluster().describeTopics(List.of(batch.topic())).topics().isEmpty()) {
+        if (!environment
+                .cluster()
+                .describeTopics(List.of(batch.topic()))
+                .topics()
+                .isEmpty()) {
             environment.cluster().append(batch);
             environment.recorder().note("import appended", "");
         }
@@ -75,7 +79,10 @@ final class InputProducer {
 
     private void appendBurst() {
         DamageProfile damage = environment.scenario().damage();
-        if (damage != null && damage.hasImports() && environment.workload() instanceof PaymentsWorkload payments && scheduler.drawChance(0.3)) {
+        if (damage != null
+                && damage.hasImports()
+                && environment.workload() instanceof PaymentsWorkload payments
+                && scheduler.drawChance(0.3)) {
             appendImport(payments);
             return;
         }

@@ -1,7 +1,4 @@
 package dev.attest.faults.simulation;
-import dev.attest.store.commit.EncodedCommitRecord;
-import java.util.HashSet;
-import java.util.Set;
 
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
@@ -13,12 +10,15 @@ import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -99,7 +99,8 @@ final class LogObserver implements SimulatedCluster.Listener {
 
     private void recordTransaction(UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records) {
         SortedMap<Integer, List<CommitPoint>> operatorCommits = new TreeMap<>();
-        Set<Integer> resetPartitions = new HashSet<>(); Set<Integer> repeatedPartitions = new HashSet<>();
+        Set<Integer> resetPartitions = new HashSet<>();
+        Set<Integer> repeatedPartitions = new HashSet<>();
         SortedMap<Integer, CommitPoint> commits = new TreeMap<>();
         Map<Integer, List<ConsumerRecord<byte[], byte[]>>> outputs = new HashMap<>();
         for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -113,7 +114,9 @@ final class LogObserver implements SimulatedCluster.Listener {
                     }
                     // An operator's repair commits the record of a worker.
                     if (history.isOperatorSession(commit.header().sessionId())) {
-                        operatorCommits.computeIfAbsent(record.partition(), key -> new ArrayList<>()).add(commit);
+                        operatorCommits
+                                .computeIfAbsent(record.partition(), key -> new ArrayList<>())
+                                .add(commit);
                         if (decoded.record() instanceof EncodedCommitRecord encoded && encoded.isReset()) {
                             resetPartitions.add(record.partition());
                         }
@@ -129,13 +132,18 @@ final class LogObserver implements SimulatedCluster.Listener {
             }
         }
         outputs.keySet().removeAll(repeatedPartitions);
- operatorCommits.forEach((partition, own) -> history.addOperatorCommits(partition, own, resetPartitions.contains(partition)));
+        operatorCommits.forEach(
+                (partition, own) -> history.addOperatorCommits(partition, own, resetPartitions.contains(partition)));
         Invariant.require(
                 commits.keySet().containsAll(outputs.keySet()),
                 () -> "a transaction has outputs of tasks " + outputs.keySet() + " but commit records of "
                         + commits.keySet());
         commits.forEach((partition, commit) -> environment
                 .recorder()
-                .record(new Event.Committed(partition, commit, outputs.getOrDefault(partition, List.of()), tornShares.getAuthor(partition))));
+                .record(new Event.Committed(
+                        partition,
+                        commit,
+                        outputs.getOrDefault(partition, List.of()),
+                        tornShares.getAuthor(partition))));
     }
 }

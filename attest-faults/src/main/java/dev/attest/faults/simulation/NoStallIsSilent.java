@@ -76,7 +76,8 @@ final class NoStallIsSilent implements Invariant {
                 if (copy.stall() == null
                         && OWNER_PHASES.contains(copy.phase())
                         && status.id().equals(owners.get(partition))
-                        && !history.isLogDamaged() && history.hasUnprocessedInput(partition)) {
+                        && !history.isLogDamaged()
+                        && history.hasUnprocessedInput(partition)) {
                     long sinceMs = silentSinceMs.getOrDefault(partition, nowMs);
                     stillSilent.put(partition, sinceMs);
                     if (nowMs - sinceMs > TIMEOUT_MS) {

@@ -1,8 +1,4 @@
 package dev.attest.faults.simulation;
-import dev.attest.recovery.SetAside;
-import dev.attest.recovery.Reseed;
-import dev.attest.recovery.Repin;
-import dev.attest.recovery.DamagedLog;
 
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
@@ -12,9 +8,13 @@ import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
 import dev.attest.plan.RefusalException;
+import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Recovery;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.SetAside;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -35,7 +35,8 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
 
     /** Throws {@link RefusalException} if the commands have no plan. No worker may run. */
     void recoverApplication(List<Machine> machines, boolean isMirror) {
-        List<StateDisk> disks = new ArrayList<>(machines.stream().map(Machine::getDisk).toList());
+        List<StateDisk> disks =
+                new ArrayList<>(machines.stream().map(Machine::getDisk).toList());
         Collections.shuffle(disks, new Random(environment.drawSeed()));
         tryCommandsOutOfOrder(disks);
         for (int pass = 0; pass < 2; pass++) {
@@ -56,13 +57,21 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
     /** Without an acceptance, each must be refused or harmless. */
     private void tryCommandsOutOfOrder(List<StateDisk> disks) {
         while (environment.scheduler().drawChance(0.3)) {
-            Consumer<DamagedLog> action = environment.scheduler().drawElement(List.of(
-                    Repin::replaceIdentity,
-                    log -> Reseed.writeCopies(log, log.selectHalted(List.of()), StateDisk.DIRECTORY, ResultPolicy.EXACT),
-                    log -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false),
-                    log -> MoveInput.movePositions(log, log.selectHalted(List.of()), Map.of(), false, ResultPolicy.EXACT)));
+            Consumer<DamagedLog> action = environment
+                    .scheduler()
+                    .drawElement(List.of(
+                            Repin::replaceIdentity,
+                            log -> Reseed.writeCopies(
+                                    log, log.selectHalted(List.of()), StateDisk.DIRECTORY, ResultPolicy.EXACT),
+                            log -> SetAside.moveCopies(log, List.of(), StateDisk.DIRECTORY, false),
+                            log -> MoveInput.movePositions(
+                                    log, log.selectHalted(List.of()), Map.of(), false, ResultPolicy.EXACT)));
             try {
-                runProcess("out of order", environment.scheduler().drawElement(disks), Set.of(), recovery -> recovery.apply(action));
+                runProcess(
+                        "out of order",
+                        environment.scheduler().drawElement(disks),
+                        Set.of(),
+                        recovery -> recovery.apply(action));
             } catch (AcceptanceRequiredException | RefusalException e) {
                 environment.recorder().note("command refused", String.valueOf(e.getMessage()));
             }
@@ -76,7 +85,8 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
             runCommand(
                     "move-input",
                     StateDisk.createEmpty(0),
-                    recovery -> recovery.apply(log -> MoveInput.movePositions(log, List.of(task), offsets, false, ResultPolicy.EXACT)));
+                    recovery -> recovery.apply(
+                            log -> MoveInput.movePositions(log, List.of(task), offsets, false, ResultPolicy.EXACT)));
         }
     }
 
@@ -88,7 +98,8 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                 isComplete = runProcess(name, disk, acceptedHashes, command);
             } catch (AcceptanceRequiredException e) {
                 if (!acceptedHashes.add(e.getPlan().computeHash()) || acceptedHashes.size() > MAX_ACCEPTANCE_COUNT) {
-                    throw new IllegalStateException(name + " still fails after " + acceptedHashes.size() + " acceptances", e);
+                    throw new IllegalStateException(
+                            name + " still fails after " + acceptedHashes.size() + " acceptances", e);
                 }
                 acceptPlan(e.getPlan());
             }
@@ -119,12 +130,19 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
 
     private void acceptPlan(Plan plan) {
         for (Loss loss : plan.losses()) {
-            environment.recorder().note("accepted: " + loss.kind() + (loss.inputs().isEmpty() ? ", unbounded" : ""), loss.toString());
+            environment
+                    .recorder()
+                    .note("accepted: " + loss.kind() + (loss.inputs().isEmpty() ? ", unbounded" : ""), loss.toString());
             for (Deviation.Kind kind : listDeviationKinds(loss)) {
-                loss.inputs().forEach(range -> oracle.acceptDeviation(
-                        new Deviation(kind, new TopicPartition(range.topic(), range.partition()), range.startOffset(), range.endOffset())));
+                loss.inputs()
+                        .forEach(range -> oracle.acceptDeviation(new Deviation(
+                                kind,
+                                new TopicPartition(range.topic(), range.partition()),
+                                range.startOffset(),
+                                range.endOffset())));
                 if (loss.inputs().isEmpty()) {
-                    listInputs(loss).forEach(input -> oracle.acceptDeviation(new Deviation(kind, input, 0, Long.MAX_VALUE)));
+                    listInputs(loss)
+                            .forEach(input -> oracle.acceptDeviation(new Deviation(kind, input, 0, Long.MAX_VALUE)));
                 }
             }
         }
@@ -142,7 +160,9 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
 
     /** Returns the inputs that a loss without ranges can concern. */
     private List<TopicPartition> listInputs(Loss loss) {
-        List<String> topics = loss.kind() == Loss.Kind.MISSING_IMPORTS ? environment.getTopics().managed() : environment.getTopics().inputs();
+        List<String> topics = loss.kind() == Loss.Kind.MISSING_IMPORTS
+                ? environment.getTopics().managed()
+                : environment.getTopics().inputs();
         return IntStream.range(0, environment.scenario().taskCount())
                 .filter(task -> loss.task() == Loss.ALL_TASKS || loss.task() == task)
                 .boxed()

@@ -62,8 +62,13 @@ final class Recorder {
 
     void recordViolation(String propertyName, String detail, @Nullable Throwable cause) {
         if (violation == null) {
-            violation =
-                    new AssertionError(propertyName + " at " + scheduler.getMonotonicMs() + " ms" + (damageKinds.isEmpty() ? "" : " after " + damageKinds.stream().distinct().toList()) + ": " + detail, cause);
+            violation = new AssertionError(
+                    propertyName + " at " + scheduler.getMonotonicMs() + " ms"
+                            + (damageKinds.isEmpty()
+                                    ? ""
+                                    : " after "
+                                            + damageKinds.stream().distinct().toList()) + ": " + detail,
+                    cause);
         }
     }
 

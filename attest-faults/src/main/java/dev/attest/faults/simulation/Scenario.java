@@ -118,7 +118,9 @@ record Scenario(
                 scheduler.drawElement(List.of(0L, 500L, 5_000L, 3_600_000L)),
                 scheduler.drawElement(List.of(1_000L, damage == null ? 30_000L : 8_000L)),
                 // Only the latest level records the history that shows lost results.
-                damage != null && !damage.keepsStateAndResults() ? FeatureLevel.LATEST : scheduler.drawElement(List.of(FeatureLevel.MINIMUM, FeatureLevel.LATEST)));
+                damage != null && !damage.keepsStateAndResults()
+                        ? FeatureLevel.LATEST
+                        : scheduler.drawElement(List.of(FeatureLevel.MINIMUM, FeatureLevel.LATEST)));
     }
 
     private static StoreOptions drawStoreOptions(Scheduler scheduler) {

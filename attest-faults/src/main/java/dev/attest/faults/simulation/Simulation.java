@@ -1,5 +1,4 @@
 package dev.attest.faults.simulation;
-import dev.attest.faults.simulation.invariant.HaltNamesTheDamage;
 
 import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.history.Event;
@@ -11,6 +10,7 @@ import dev.attest.faults.simulation.invariant.EvidenceIsTrue;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.invariant.FilesSurviveLogDamage;
 import dev.attest.faults.simulation.invariant.ForeignFilesAreKept;
+import dev.attest.faults.simulation.invariant.HaltNamesTheDamage;
 import dev.attest.faults.simulation.invariant.HaltsOnlyOnDamage;
 import dev.attest.faults.simulation.invariant.IdentityPrecedesClaims;
 import dev.attest.faults.simulation.invariant.IntactDiskIsNotRebuilt;
@@ -24,16 +24,12 @@ import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Topics;
-import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
-import dev.attest.store.FormatVersion;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
-import dev.attest.worker.WorkerStatus;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -93,7 +89,11 @@ public final class Simulation {
         this(seed, drawDamage, 1, trace);
     }
 
-    Simulation(long seed, @Nullable Function<Scheduler, DamageProfile> drawDamage, int minTaskCount, @Nullable Consumer<String> trace) {
+    Simulation(
+            long seed,
+            @Nullable Function<Scheduler, DamageProfile> drawDamage,
+            int minTaskCount,
+            @Nullable Consumer<String> trace) {
         this(
                 seed,
                 random -> drawDamage == null
@@ -173,7 +173,9 @@ public final class Simulation {
         Topics topics = environment.getTopics();
         cluster.createTopics(topics, scenario.taskCount(), 1 << 20);
         cluster.createTopic(topics.getChangelog(), scenario.taskCount(), scenario.maxRecordBytes());
-        if (scenario.damage() != null && scenario.damage().hasSharedOutput() && environment.workload() instanceof PaymentsWorkload payments) {
+        if (scenario.damage() != null
+                && scenario.damage().hasSharedOutput()
+                && environment.workload() instanceof PaymentsWorkload payments) {
             int partitionCount = scenario.taskCount() > 1 ? scenario.taskCount() - 1 : 2;
             payments.setOutputPartitionCount(partitionCount);
             cluster.createTopic(topics.outputs().get(0), partitionCount, 1 << 20);
@@ -200,7 +202,8 @@ public final class Simulation {
         recorder.addInvariant(new HaltsOnlyOnDamage());
         recorder.addInvariant(new HaltNamesTheDamage());
         if (scenario.damage() != null && scenario.damage().isCheckpointed()) {
-            recorder.addInvariant(new FilesSurviveLogDamage(committed -> environment.hasRebuildStart(committed.partition(), committed.commit())));
+            recorder.addInvariant(new FilesSurviveLogDamage(
+                    committed -> environment.hasRebuildStart(committed.partition(), committed.commit())));
         }
         if (environment.workload() instanceof PaymentsWorkload payments) {
             recorder.addInvariant(new DiskHoldsNoUncommittedId(history, payments, coverage));

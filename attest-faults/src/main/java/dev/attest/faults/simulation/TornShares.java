@@ -1,15 +1,15 @@
 package dev.attest.faults.simulation;
-import dev.attest.faults.simulation.history.History;
-import java.util.Objects;
-import java.util.UUID;
 
+import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +22,8 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class TornShares {
     /** {@code outputs} are all those of the first transaction, and {@code missing} the records that no repair has committed. */
-    private record Share(UUID sessionId, List<ConsumerRecord<byte[], byte[]>> outputs, Map<TopicPartition, List<String>> missing) {}
+    private record Share(
+            UUID sessionId, List<ConsumerRecord<byte[], byte[]>> outputs, Map<TopicPartition, List<String>> missing) {}
 
     private final Environment environment;
     private final History history;
@@ -60,7 +61,10 @@ final class TornShares {
     }
 
     private List<ConsumerRecord<byte[], byte[]>> addShare(
-            UUID sessionId, int task, List<ConsumerRecord<byte[], byte[]>> records, Predicate<TopicPartition> isCommitted) {
+            UUID sessionId,
+            int task,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            Predicate<TopicPartition> isCommitted) {
         Map<TopicPartition, List<String>> contents = records.stream()
                 .collect(Collectors.groupingBy(
                         TornShares::getPartition,
@@ -74,7 +78,9 @@ final class TornShares {
                 records.stream().filter(this::isOutput).toList();
         UUID author = sessionId;
         // Damage can make the repair impossible or larger. The oracle then judges the results.
-        if (torn != null && (!history.isLogDamaged() || contents.entrySet().stream().anyMatch(torn.missing().entrySet()::contains))) {
+        if (torn != null
+                && (!history.isLogDamaged()
+                        || contents.entrySet().stream().anyMatch(torn.missing().entrySet()::contains))) {
             author = torn.sessionId();
             Invariant.require(
                     history.isLogDamaged() || contents.equals(torn.missing()),

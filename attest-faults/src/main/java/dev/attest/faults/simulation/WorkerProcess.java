@@ -1,7 +1,7 @@
 package dev.attest.faults.simulation;
-import dev.attest.faults.simulation.history.FetchedRecords;
 
 import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.FetchedRecords;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Loop;
@@ -265,8 +265,10 @@ final class WorkerProcess {
                         transferSettings));
         worker = started;
         // The supervisor replaces a worker that asks for it.
-        var unused = started.getRestartRequest().thenRun(() -> environment.scheduler().schedule(0, this::requestStop));
-        FetchedRecords fetchedRecords = new FetchedRecords(environment.getTopics().inputs());
+        var unused = started.getRestartRequest()
+                .thenRun(() -> environment.scheduler().schedule(0, this::requestStop));
+        FetchedRecords fetchedRecords =
+                new FetchedRecords(environment.getTopics().inputs());
         if (environment.scenario().damage() != null) {
             log.setFetchListener(fetchedRecords);
         }

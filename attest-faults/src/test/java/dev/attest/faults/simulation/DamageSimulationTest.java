@@ -40,7 +40,8 @@ class DamageSimulationTest {
         Set<String> reached = new TreeSet<>();
         // A change to the code reshuffles every run, so the rarest cases can need further seeds.
         for (int batch = 0; batch < MAX_BATCH_COUNT && !reached.containsAll(expected); batch++) {
-            reached.addAll(runCampaign("--damage", ".*", "--first-seed=" + (1 + batch * SEED_COUNT), "--seeds=" + SEED_COUNT));
+            reached.addAll(
+                    runCampaign("--damage", ".*", "--first-seed=" + (1 + batch * SEED_COUNT), "--seeds=" + SEED_COUNT));
         }
         assertThat(reached).containsAll(expected);
     }

@@ -17,7 +17,6 @@ import dev.attest.faults.simulation.invariant.OutputsAreOrdered;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.TraceableIds;
 import dev.attest.faults.simulation.workload.Workload;
-import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;

@@ -112,11 +112,20 @@ class ResultOracleTest extends LoadedFleetTestBase {
     }
 
     private void appendResult(ConsumerRecord<byte[], byte[]> result, byte[] value) {
-        environment.cluster().append(ProducerRecords.createRecord(
-                result.topic(), 0, result.timestamp(), result.key(), value, List.of(result.headers().toArray())));
+        environment
+                .cluster()
+                .append(ProducerRecords.createRecord(
+                        result.topic(),
+                        0,
+                        result.timestamp(),
+                        result.key(),
+                        value,
+                        List.of(result.headers().toArray())));
     }
 
     private List<String> listDifferences() {
-        return oracle.listDifferences().stream().map(ResultOracle.Difference::description).toList();
+        return oracle.listDifferences().stream()
+                .map(ResultOracle.Difference::description)
+                .toList();
     }
 }

@@ -288,7 +288,9 @@ public final class SimulatedPartition {
     public void compact(long offset, long tombstoneRetentionMs) {
         List<Entry> range = entries.subList(0, findIndex(Math.min(offset, getLastStableOffset() - 1)));
         if (!range.isEmpty()) {
-            compactedEndOffset = Math.max(compactedEndOffset, range.size() < entries.size() ? entries.get(range.size()).offset() + 1 : endOffset);
+            compactedEndOffset = Math.max(
+                    compactedEndOffset,
+                    range.size() < entries.size() ? entries.get(range.size()).offset() + 1 : endOffset);
         }
         Set<ByteBuffer> seenKeys = new HashSet<>();
         Collections.reverse(range);

@@ -80,7 +80,8 @@ final class TransactionalId {
     }
 
     boolean hasStuckCommit() {
-        return metadata.state() == TransactionState.PREPARE_COMMIT && Objects.requireNonNull(metadata.transaction()).isAbandoned();
+        return metadata.state() == TransactionState.PREPARE_COMMIT
+                && Objects.requireNonNull(metadata.transaction()).isAbandoned();
     }
 
     boolean hasPendingMarker(SimulatedPartition partition) {

@@ -1,8 +1,7 @@
 package dev.attest.faults.simulation.history;
-import dev.attest.control.WorkerId;
-import java.util.UUID;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.control.WorkerId;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.Evidence;
@@ -11,13 +10,18 @@ import dev.attest.store.TaskStore;
 import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import java.util.List;
+import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Something that an invariant can judge. Each text form is the same in every run of a seed. */
 public sealed interface Event {
     /** The brokers have decided to commit a task's share of a transaction, which the session with {@code sessionId} has computed. */
-    record Committed(int partition, CommitPoint commit, List<ConsumerRecord<byte[], byte[]>> outputs, @Nullable UUID sessionId) implements Event {
+    record Committed(
+            int partition,
+            CommitPoint commit,
+            List<ConsumerRecord<byte[], byte[]>> outputs,
+            @Nullable UUID sessionId) implements Event {
         @Override
         public String toString() {
             CommitHeader header = commit.header();

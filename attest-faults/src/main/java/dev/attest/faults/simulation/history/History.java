@@ -1,16 +1,16 @@
 package dev.attest.faults.simulation.history;
-import dev.attest.store.CommitHeader;
-import java.util.Comparator;
 
+import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.workload.Result;
 import dev.attest.faults.simulation.workload.TaskModel;
 import dev.attest.faults.simulation.workload.Workload;
-import dev.attest.control.WorkerId;
 import dev.attest.store.CommitHash;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;
 import dev.attest.store.StateReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -73,7 +73,9 @@ public final class History {
      * From now on a commit can have any earlier one as its parent and can replay input without output, and it covers the
      * records that its worker has fetched.
      */
-    public void markLogDamaged() { isLogDamaged = true; workload.markLogDamaged();
+    public void markLogDamaged() {
+        isLogDamaged = true;
+        workload.markLogDamaged();
     }
 
     public boolean isLogDamaged() {
@@ -92,7 +94,8 @@ public final class History {
     /** Returns whether the task has a committed input record that no commit covers yet. Requires an intact log. */
     public boolean hasUnprocessedInput(int partition) {
         return inputTopics.stream()
-                .anyMatch(topic -> getInputs(topic, partition).ceilingKey(getFirstUnprocessed(topic, partition)) != null);
+                .anyMatch(
+                        topic -> getInputs(topic, partition).ceilingKey(getFirstUnprocessed(topic, partition)) != null);
     }
 
     public long getFirstUnprocessed(String topic, int partition) {
@@ -127,7 +130,8 @@ public final class History {
 
     /** Returns whether {@code commit} was committed, at its offset. */
     public boolean isCommitted(int partition, CommitPoint commit) {
-        return commitOffsets.contains(new CommitOffset(partition, commit.header().hash(), commit.offset()));
+        return commitOffsets.contains(
+                new CommitOffset(partition, commit.header().hash(), commit.offset()));
     }
 
     /** Returns the input records that the task's last commit added. */
@@ -152,7 +156,9 @@ public final class History {
         Step parent = findParent(partition, event.commit());
         SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> covered = new TreeMap<>();
         for (String topic : inputTopics) {
-            long from = hasSameTopicId(getCommit(parent), event.commit(), topic) ? getPosition(getCommit(parent), topic) : 0;
+            long from = hasSameTopicId(getCommit(parent), event.commit(), topic)
+                    ? getPosition(getCommit(parent), topic)
+                    : 0;
             long to = getPosition(event.commit(), topic);
             if (to < from) {
                 throw new AssertionError("the position in " + topic + " goes back from " + from + " to " + to);
@@ -161,7 +167,8 @@ public final class History {
                     ? Objects.requireNonNull(fetchedRecords.get(workersBySession.get(event.sessionId())))
                             .getRecords(new TopicPartition(topic, partition))
                     : getInputs(topic, partition);
-            List<ConsumerRecord<byte[], byte[]>> records = List.copyOf(available.subMap(from, to).values());
+            List<ConsumerRecord<byte[], byte[]>> records =
+                    List.copyOf(available.subMap(from, to).values());
             covered.put(topic, records);
             unprocessedCount -= records.size();
         }
@@ -183,7 +190,9 @@ public final class History {
 
     /** Adds the commits of an operator's transaction. They must keep the state, or, if {@code isReset}, restore an earlier one. */
     public void addOperatorCommits(int partition, List<CommitPoint> commits, boolean isReset) {
-        Step parent = isReset ? findSource(partition, commits.get(commits.size() - 1).header()) : findParent(partition, commits.get(0));
+        Step parent = isReset
+                ? findSource(partition, commits.get(commits.size() - 1).header())
+                : findParent(partition, commits.get(0));
         commits.forEach(commit -> addStep(partition, new Step(commit, parent, new TreeMap<>(), List.of())));
     }
 
@@ -194,7 +203,8 @@ public final class History {
                 .count());
         return tasks.get(partition).byHash.values().stream()
                 .filter(step -> step.commit.header().getStateDigest() == header.getStateDigest()
-                        && step.commit.header().progress().streamTimeMs() == header.progress().streamTimeMs())
+                        && step.commit.header().progress().streamTimeMs()
+                                == header.progress().streamTimeMs())
                 .reduce((earlier, later) -> bySimilarity.compare(earlier, later) > 0 ? earlier : later)
                 .orElse(null);
     }
@@ -204,7 +214,9 @@ public final class History {
         if (commit != null && !isCommitted(partition, commit)) {
             throw new AssertionError("the store names " + commit + ", which was not committed");
         }
-        Step step = commit == null ? null : tasks.get(partition).byHash.get(commit.header().hash());
+        Step step = commit == null
+                ? null
+                : tasks.get(partition).byHash.get(commit.header().hash());
         getModel(partition, step).checkState(workload.getProgram().openCommittedState(state, commit));
     }
 
@@ -227,7 +239,8 @@ public final class History {
 
     /** Returns the offset of the claim under which {@code commit} was written. An operator's header names an earlier one. */
     public long getClaimOffset(CommitPoint commit) {
-        return operatorClaimOffsets.getOrDefault(commit.header().sessionId(), commit.header().claimOffset());
+        return operatorClaimOffsets.getOrDefault(
+                commit.header().sessionId(), commit.header().claimOffset());
     }
 
     public boolean isOperatorSession(UUID sessionId) {
@@ -254,8 +267,11 @@ public final class History {
         } else {
             step.parent.lastChild = step;
         }
-        step.processedInputs = workload.selectProcessedInputs(step.inputs.values().stream().flatMap(List::stream).toList(), step.outputs);
-        step.results = applyStep(step, task.model).stream().map(result -> result.withDefaultCauses(step.processedInputs)).toList();
+        step.processedInputs = workload.selectProcessedInputs(
+                step.inputs.values().stream().flatMap(List::stream).toList(), step.outputs);
+        step.results = applyStep(step, task.model).stream()
+                .map(result -> result.withDefaultCauses(step.processedInputs))
+                .toList();
     }
 
     private TaskModel getModel(int partition, @Nullable Step step) {
@@ -271,7 +287,7 @@ public final class History {
         if (step.inputs.isEmpty()) {
             return List.of();
         }
-        
+
         List<Result> results = model.computeResults(step.inputs, step.outputs);
         if (!isLogDamaged) {
             TaskModel.checkEqual(results.size(), step.outputs.size(), () -> "the result count");
@@ -288,8 +304,10 @@ public final class History {
     }
 
     private static boolean hasSameTopicId(@Nullable CommitPoint parent, CommitPoint commit, String topic) {
-        UUID parentId = parent == null ? null : parent.header().progress().topicIds().get(topic);
-        return parentId == null || parentId.equals(commit.header().progress().topicIds().get(topic));
+        UUID parentId =
+                parent == null ? null : parent.header().progress().topicIds().get(topic);
+        return parentId == null
+                || parentId.equals(commit.header().progress().topicIds().get(topic));
     }
 
     private static long getUnmarkedOffset(CommitHeader header, String topic) {
@@ -298,7 +316,8 @@ public final class History {
     }
 
     private static long getPosition(@Nullable CommitPoint commit, String topic) {
-        InputPosition position = commit == null ? null : commit.header().progress().positions().get(topic);
+        InputPosition position =
+                commit == null ? null : commit.header().progress().positions().get(topic);
         return position == null || position.offset() >= MIN_FORMER_OFFSET ? 0 : position.offset();
     }
 }

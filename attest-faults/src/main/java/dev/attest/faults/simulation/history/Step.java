@@ -16,7 +16,7 @@ public final class Step {
     final SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs;
     final List<ConsumerRecord<byte[], byte[]>> outputs;
     List<ConsumerRecord<byte[], byte[]>> processedInputs = List.of();
- List<Result> results = List.of();
+    List<Result> results = List.of();
 
     @Nullable
     Step lastChild;
@@ -48,7 +48,9 @@ public final class Step {
     }
 
     /** Returns the inputs whose calls this commit has. The position in a stage can pass a record before or after its call. */
-    public List<ConsumerRecord<byte[], byte[]>> listInputs() { return processedInputs; }
+    public List<ConsumerRecord<byte[], byte[]>> listInputs() {
+        return processedInputs;
+    }
 
     public List<Result> getResults() {
         return results;

@@ -27,7 +27,8 @@ public final class DiskHoldsNoUncommittedId implements Invariant {
     @Override
     public void check(Event event) {
         if (event instanceof Event.Committed committed) {
-            history.listLastInputs(committed.partition()).stream().filter(PaymentsWorkload::isPayment)
+            history.listLastInputs(committed.partition()).stream()
+                    .filter(PaymentsWorkload::isPayment)
                     .forEach(input -> committedIds.add(workload.getPaymentId(input)));
         } else if (event instanceof Event.Crashed crashed
                 && crashed.disk().damagedPartitions().isEmpty()) {

@@ -21,13 +21,14 @@ public record ExactlyOnce(History history) implements Invariant {
             CommitPoint last = history.getLastCommit(committed.partition());
             CommitHeader header = committed.commit().header();
             Invariant.require(
-                    history.isLogDamaged() || (header.parentHash()
-                                    .equals(
-                                            last == null
-                                                    ? CommitHash.NONE
-                                                    : last.header().hash())
-                            && header.sequence()
-                                    == (last == null ? 1 : last.header().sequence() + 1)),
+                    history.isLogDamaged()
+                            || (header.parentHash()
+                                            .equals(
+                                                    last == null
+                                                            ? CommitHash.NONE
+                                                            : last.header().hash())
+                                    && header.sequence()
+                                            == (last == null ? 1 : last.header().sequence() + 1)),
                     () -> "the commit is not the child of the last one, " + last);
             history.addCommit(committed);
         }

@@ -1,9 +1,9 @@
 package dev.attest.faults.simulation.invariant;
-import java.util.function.Predicate;
 
 import dev.attest.faults.simulation.history.Event;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Once the log has lost data of a task, its copies can be the last ones, and none is wiped before the repair. */
 public final class FilesSurviveLogDamage implements Invariant {

@@ -14,9 +14,11 @@ public final class HaltNamesTheDamage implements Invariant {
     public void check(Event event) {
         if (event instanceof Event.LogDamaged damaged) {
             damageKinds.add(damaged.kind());
-        } else if (event instanceof Event.ControlAppended appended && appended.record() instanceof ControlRecord.Halt halt) {
+        } else if (event instanceof Event.ControlAppended appended
+                && appended.record() instanceof ControlRecord.Halt halt) {
             String regex = getKindRegex(halt.cause());
-            Invariant.require(damageKinds.stream().anyMatch(kind -> kind.matches(regex)), () -> "no damage matches " + regex);
+            Invariant.require(
+                    damageKinds.stream().anyMatch(kind -> kind.matches(regex)), () -> "no damage matches " + regex);
         }
     }
 

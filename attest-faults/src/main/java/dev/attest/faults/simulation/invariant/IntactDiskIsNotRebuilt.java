@@ -1,13 +1,13 @@
 package dev.attest.faults.simulation.invariant;
-import java.util.HashSet;
-import java.util.Set;
 
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.store.CommitPoint;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /** A placed copy is wiped only if a fault has changed its files or the log start has passed its last commit. */
@@ -28,7 +28,9 @@ public final class IntactDiskIsNotRebuilt implements Invariant {
             damagedPartitions.addAll(damaged.partitions());
         } else if (event instanceof Event.Transitioned transition) {
             phases.put(transition.copy().toString(), transition.to());
-        } else if (event instanceof Event.Wiping wiping && !wiping.copy().isDamaged() && !damagedPartitions.contains(wiping.copy().partition())) {
+        } else if (event instanceof Event.Wiping wiping
+                && !wiping.copy().isDamaged()
+                && !damagedPartitions.contains(wiping.copy().partition())) {
             CommitPoint commit = wiping.lastCommit();
             long logStart = cluster.getPartition(
                             new TopicPartition(changelogTopic, wiping.copy().partition()))

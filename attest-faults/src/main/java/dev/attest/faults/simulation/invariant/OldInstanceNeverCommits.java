@@ -15,14 +15,17 @@ public final class OldInstanceNeverCommits implements Invariant {
     public void check(Event event) {
         if (event instanceof Event.Verified verified) {
             newestStartedClaims.merge(verified.copy().partition(), verified.claimOffset(), Math::max);
-        } else if (event instanceof Event.LogDamaged damaged && damaged.kind().matches(".*(CONTROL|TRANSACTION_STATE)")) {
+        } else if (event instanceof Event.LogDamaged damaged
+                && damaged.kind().matches(".*(CONTROL|TRANSACTION_STATE)")) {
             mayLackFences = true;
         } else if (event instanceof Event.LogRepaired || event instanceof Event.ResultsExact) {
             mayLackFences = false;
             isRestarted = true;
             newestStartedClaims.clear();
         } else if (event instanceof Event.Committed committed && !mayLackFences) {
-            long newest = newestStartedClaims.getOrDefault(committed.partition(), isRestarted ? committed.commit().header().claimOffset() : -1L);
+            long newest = newestStartedClaims.getOrDefault(
+                    committed.partition(),
+                    isRestarted ? committed.commit().header().claimOffset() : -1L);
             Invariant.require(
                     committed.commit().header().claimOffset() == newest,
                     () -> "the newest instance that has started has claim " + newest);

@@ -11,7 +11,8 @@ final class Acceptances {
     static final long NEVER = Long.MAX_VALUE;
 
     /** A null {@code input} stands for any input of the task. */
-    private record Key(Deviation.Kind kind, int task, @Nullable ConsumerRecord<byte[], byte[]> input) {}
+    private record Key(
+            Deviation.Kind kind, int task, @Nullable ConsumerRecord<byte[], byte[]> input) {}
 
     private final Map<Key, Long> timesMs = new HashMap<>();
 

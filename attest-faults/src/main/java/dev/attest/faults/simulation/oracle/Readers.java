@@ -24,7 +24,9 @@ final class Readers {
 
     void readBeforeDeletion(SimulatedPartition partition, long endOffset) {
         var records = deletedRecords.computeIfAbsent(partition.getName(), name -> new ArrayList<>());
-        partition.readCommitted(0).stream().filter(record -> record.offset() < endOffset).forEach(records::add);
+        partition.readCommitted(0).stream()
+                .filter(record -> record.offset() < endOffset)
+                .forEach(records::add);
         partition.readUncommitted(partition.getLastStableOffset()).stream()
                 .filter(record -> record.offset() < endOffset)
                 .forEach(unstableRecords::add);

@@ -1,5 +1,4 @@
 package dev.attest.faults.simulation.oracle;
-import java.util.stream.Stream;
 
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
     private boolean isRetainedInputExcused = true;
 
-    public ResultOracle(Scheduler scheduler, SimulatedCluster cluster, Workload workload, History history, int taskCount) {
+    public ResultOracle(
+            Scheduler scheduler, SimulatedCluster cluster, Workload workload, History history, int taskCount) {
         this.scheduler = scheduler;
         this.cluster = cluster;
         this.workload = workload;
@@ -75,11 +76,16 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         if (event instanceof Event.Committed committed) {
             Step step = history.getLastStep(committed.partition());
             step.listInputs().stream()
-                    .filter(input -> topics.managed().contains(input.topic()) && !topics.outputs().contains(input.topic()))
+                    .filter(input -> topics.managed().contains(input.topic())
+                            && !topics.outputs().contains(input.topic()))
                     .forEach(confirmedImports::add);
             commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
-            step.getResults().forEach(result -> causes.computeIfAbsent(getContent(committed.partition(), result), content -> new ArrayList<>())
-                    .addAll(result.causes().stream().map(this::getOriginal).toList()));
+            step.getResults()
+                    .forEach(result -> causes.computeIfAbsent(
+                                    getContent(committed.partition(), result), content -> new ArrayList<>())
+                            .addAll(result.causes().stream()
+                                    .map(this::getOriginal)
+                                    .toList()));
         }
     }
 
@@ -90,7 +96,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                 writeTimesMs.put(record, scheduler.getMonotonicMs());
             }
             if (topics.inputs().contains(record.topic())) {
-                committedInputs.computeIfAbsent(getPartition(record), name -> new ArrayList<>()).add(record);
+                committedInputs
+                        .computeIfAbsent(getPartition(record), name -> new ArrayList<>())
+                        .add(record);
             }
         }
     }
@@ -117,12 +125,15 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     public void acceptDeviation(Deviation deviation) {
         Set<ConsumerRecord<byte[], byte[]>> excluded = isRetainedInputExcused
                 ? Set.of()
-                : cluster.getPartition(deviation.input()).readCommitted(0).stream().map(this::getOriginal).collect(Collectors.toSet());
+                : cluster.getPartition(deviation.input()).readCommitted(0).stream()
+                        .map(this::getOriginal)
+                        .collect(Collectors.toSet());
         acceptances.addAcceptance(
                 deviation.kind(),
                 deviation.input().partition(),
                 committedInputs.getOrDefault(deviation.input(), List.of()).stream()
-                        .filter(input -> input.offset() >= deviation.startOffset() && input.offset() < deviation.endOffset())
+                        .filter(input ->
+                                input.offset() >= deviation.startOffset() && input.offset() < deviation.endOffset())
                         .map(this::getOriginal)
                         .filter(input -> !excluded.contains(input))
                         .toList(),
@@ -171,22 +182,30 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                 }
                 step.getResults().stream()
                         .map(result -> getContent(task, result))
-                        .forEach(content -> expectedResults.computeIfAbsent(content.route(), route -> new ArrayList<>()).add(content));
+                        .forEach(content -> expectedResults
+                                .computeIfAbsent(content.route(), route -> new ArrayList<>())
+                                .add(content));
             }
-            Stream.concat(topics.inputs().stream()
-                    .flatMap(topic -> readers.readRecords(new TopicPartition(topic, task)).stream()), confirmedImports.stream().filter(input -> input.partition() == task))
+            Stream.concat(
+                            topics.inputs().stream()
+                                    .flatMap(topic -> readers.readRecords(new TopicPartition(topic, task)).stream()),
+                            confirmedImports.stream().filter(input -> input.partition() == task))
                     .filter(input -> !steps.containsKey(getOriginal(input))
                             && !isAccepted(Deviation.Kind.LOST_INPUT, task, List.of(getOriginal(input))))
-                    .forEach(input -> differences.add(new Difference(false, "the state lacks " + describeRecord(input))));
+                    .forEach(input ->
+                            differences.add(new Difference(false, "the state lacks " + describeRecord(input))));
         }
 
         void compareResults() {
             Map<Route, List<ConsumerRecord<byte[], byte[]>>> actualResults = new LinkedHashMap<>();
             expectedResults.keySet().forEach(route -> actualResults.put(route, new ArrayList<>()));
             cluster.listPartitions().stream()
-                    .filter(partition -> topics.outputs().contains(partition.getName().topic()))
+                    .filter(partition ->
+                            topics.outputs().contains(partition.getName().topic()))
                     .flatMap(partition -> readers.readRecords(partition.getName()).stream())
-                    .forEach(record -> actualResults.computeIfAbsent(getContent(record).route(), route -> new ArrayList<>()).add(record));
+                    .forEach(record -> actualResults
+                            .computeIfAbsent(getContent(record).route(), route -> new ArrayList<>())
+                            .add(record));
             Set<Content> unstable = readers.getUnstableRecords().stream()
                     .filter(record -> topics.outputs().contains(record.topic()))
                     .map(ResultOracle.this::getContent)
@@ -198,31 +217,42 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             });
         }
 
-        private void compareCounts(List<Content> expected, List<ConsumerRecord<byte[], byte[]>> actual, Set<Content> unstable) {
+        private void compareCounts(
+                List<Content> expected, List<ConsumerRecord<byte[], byte[]>> actual, Set<Content> unstable) {
             Map<Content, Integer> missingCounts = countContents(expected);
             for (ConsumerRecord<byte[], byte[]> record : actual) {
                 Content content = getContent(record);
                 if (!missingCounts.containsKey(content)) {
                     checkOrphan(record, content);
                 } else if (missingCounts.merge(content, -1, Integer::sum) < 0
-                        && !isRepeatAccepted(content.route().task(), getCauses(content), writeTimesMs.getOrDefault(record, 0L))) {
-                    differences.add(new Difference(true, "a result is repeated: " + describeRecord(record) + ", " + describeContent(content)));
+                        && !isRepeatAccepted(
+                                content.route().task(), getCauses(content), writeTimesMs.getOrDefault(record, 0L))) {
+                    differences.add(new Difference(
+                            true, "a result is repeated: " + describeRecord(record) + ", " + describeContent(content)));
                 }
             }
             missingCounts.forEach((content, count) -> {
                 if (count > 0
                         && !unstable.contains(content)
-                        && !isAccepted(Deviation.Kind.LOST_RESULTS, content.route().task(), getCauses(content))
-                        && !isAccepted(Deviation.Kind.LOST_INPUT, content.route().task(), getCauses(content))) {
-                    differences.add(new Difference(false, "a result is " + (isStored(content) ? "aborted or unstable" : "missing") + " in " + content.route().output() + ": " + describeContent(content)));
+                        && !isAccepted(
+                                Deviation.Kind.LOST_RESULTS, content.route().task(), getCauses(content))
+                        && !isAccepted(
+                                Deviation.Kind.LOST_INPUT, content.route().task(), getCauses(content))) {
+                    differences.add(new Difference(
+                            false,
+                            "a result is " + (isStored(content) ? "aborted or unstable" : "missing") + " in "
+                                    + content.route().output() + ": " + describeContent(content)));
                 }
             });
         }
 
         private boolean isStored(Content content) {
-            return storedContents.computeIfAbsent(content.route().output(), output -> cluster.getPartition(output).readUncommitted(0).stream()
-                            .map(ResultOracle.this::getContent)
-                            .collect(Collectors.toSet()))
+            return storedContents
+                    .computeIfAbsent(
+                            content.route().output(),
+                            output -> cluster.getPartition(output).readUncommitted(0).stream()
+                                    .map(ResultOracle.this::getContent)
+                                    .collect(Collectors.toSet()))
                     .contains(content);
         }
 
@@ -258,7 +288,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                     expectedEnd = expected.subList(0, expectedEnd).lastIndexOf(content);
                     if (expectedEnd < 0) {
                         differences.add(new Difference(
-                                false, "an earlier result follows " + describeRecord(actual.get(index)) + ", " + describeContent(content)));
+                                false,
+                                "an earlier result follows " + describeRecord(actual.get(index)) + ", "
+                                        + describeContent(content)));
                         return;
                     }
                 }
@@ -295,7 +327,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     private Content getContent(ConsumerRecord<byte[], byte[]> output) {
         return contents.computeIfAbsent(
                 output,
-                record -> new Content(new Route(workload.getSourcePartition(record), getPartition(record)), workload.describeResult(record)));
+                record -> new Content(
+                        new Route(workload.getSourcePartition(record), getPartition(record)),
+                        workload.describeResult(record)));
     }
 
     private static Content getContent(int task, Result result) {
@@ -303,7 +337,11 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     }
 
     private String describeContent(Content content) {
-        return "of " + getCauses(content).stream().limit(3).map(ResultOracle::describeRecord).toList() + ": " + content.text();
+        return "of "
+                + getCauses(content).stream()
+                        .limit(3)
+                        .map(ResultOracle::describeRecord)
+                        .toList() + ": " + content.text();
     }
 
     private static TopicPartition getPartition(ConsumerRecord<byte[], byte[]> record) {

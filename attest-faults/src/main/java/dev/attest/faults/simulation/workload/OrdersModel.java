@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation.workload;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -61,14 +61,19 @@ final class OrdersModel implements TaskModel {
     private final Map<String, Long> saleSequencesBySource = new HashMap<>();
     private final NavigableSet<Long> possibleTimesMs;
     private final BooleanSupplier isLogDamaged;
- private long streamTimeMs;
+    private long streamTimeMs;
 
     /** The stream time that sales see, which follows that of the sources. */
     private long salesTimeMs;
 
     private long processedSaleCount;
 
-    OrdersModel(OrdersApplication application, int partition, NavigableSet<Long> possibleTimesMs, BooleanSupplier isLogDamaged) { this.isLogDamaged = isLogDamaged;
+    OrdersModel(
+            OrdersApplication application,
+            int partition,
+            NavigableSet<Long> possibleTimesMs,
+            BooleanSupplier isLogDamaged) {
+        this.isLogDamaged = isLogDamaged;
         this.possibleTimesMs = possibleTimesMs;
         this.application = application;
         this.periodMs = application.periodMs();
@@ -240,14 +245,18 @@ final class OrdersModel implements TaskModel {
                 () -> "the revenue after sale " + result);
         ProcessedSale sale = new ProcessedSale(result.substring(0, result.indexOf(':')), processedSaleCount++);
         if (!isLogDamaged.getAsBoolean()) {
-TaskModel.checkEqual(null, uncoveredSales.put(offset, sale), () -> "the earlier call for offset " + offset); }
+            TaskModel.checkEqual(null, uncoveredSales.put(offset, sale), () -> "the earlier call for offset " + offset);
+        }
     }
 
     /**
      * The position in the stage can pass a sale before or after its call. Once both have happened, the call must have had that
      * record, and have followed those of the earlier sales of its source task. After damage, the oracle matches calls and records.
      */
-    private void matchSales() { if (isLogDamaged.getAsBoolean()) { return; }
+    private void matchSales() {
+        if (isLogDamaged.getAsBoolean()) {
+            return;
+        }
         Set<String> waitingSources = new HashSet<>();
         for (Iterator<ConsumerRecord<byte[], byte[]>> sales = bufferedSales.iterator(); sales.hasNext(); ) {
             ConsumerRecord<byte[], byte[]> sale = sales.next();

@@ -1,17 +1,17 @@
 package dev.attest.faults.simulation.workload;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -92,7 +92,9 @@ public final class OrdersWorkload implements Workload {
             List<ConsumerRecord<byte[], byte[]>> coveredInputs, List<ConsumerRecord<byte[], byte[]>> outputs) {
         return Stream.concat(
                         coveredInputs.stream().filter(input -> !input.topic().equals(OrdersModel.SALES_TOPIC)),
-                        outputs.stream().filter(output -> output.topic().equals(OrdersApplication.TRACE.name())).flatMap(this::findSale))
+                        outputs.stream()
+                                .filter(output -> output.topic().equals(OrdersApplication.TRACE.name()))
+                                .flatMap(this::findSale))
                 .toList();
     }
 

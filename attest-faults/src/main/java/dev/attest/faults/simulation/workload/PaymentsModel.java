@@ -1,10 +1,4 @@
 package dev.attest.faults.simulation.workload;
-import java.util.stream.Collectors;
-import java.util.function.ToIntFunction;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,6 +10,9 @@ import dev.attest.payments.Total;
 import dev.attest.testkit.simulation.Scheduler;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,8 +21,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 
 /** The payments contract on plain maps. */
@@ -49,7 +49,11 @@ final class PaymentsModel implements TaskModel {
     private long streamTimeMs;
 
     /** {@code payments} has every payment generated for the partition, aborted and unprocessed ones included. */
-    PaymentsModel(Duration window, List<Payment> payments, List<String> importedMerchants, ToIntFunction<ConsumerRecord<byte[], byte[]>> outputPartitioner) {
+    PaymentsModel(
+            Duration window,
+            List<Payment> payments,
+            List<String> importedMerchants,
+            ToIntFunction<ConsumerRecord<byte[], byte[]>> outputPartitioner) {
         this.importedMerchants = importedMerchants;
         this.outputPartitioner = outputPartitioner;
         this.window = window;
@@ -67,21 +71,28 @@ final class PaymentsModel implements TaskModel {
     public List<Result> computeResults(
             SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
             List<ConsumerRecord<byte[], byte[]>> outputs) {
-        int paymentCount = (int) inputs.values().stream().flatMap(List::stream).filter(PaymentsWorkload::isPayment).count();
+        int paymentCount = (int) inputs.values().stream()
+                .flatMap(List::stream)
+                .filter(PaymentsWorkload::isPayment)
+                .count();
         TaskModel.checkEqual(Math.min(paymentCount, outputs.size()), outputs.size(), () -> "the result count");
         List<Result> results = new ArrayList<>();
-        Map<Integer, Deque<ConsumerRecord<byte[], byte[]>>> queues = outputs.stream().collect(Collectors.groupingBy(ConsumerRecord::partition, Collectors.toCollection(ArrayDeque::new)));
-        for (ConsumerRecord<byte[], byte[]> input : inputs.values().stream().flatMap(List::stream).toList()) {
+        Map<Integer, Deque<ConsumerRecord<byte[], byte[]>>> queues = outputs.stream()
+                .collect(Collectors.groupingBy(ConsumerRecord::partition, Collectors.toCollection(ArrayDeque::new)));
+        for (ConsumerRecord<byte[], byte[]> input :
+                inputs.values().stream().flatMap(List::stream).toList()) {
             if (!PaymentsWorkload.isPayment(input)) {
                 if (input.headers().lastHeader(PaymentsWorkload.INDEX_HEADER) != null) {
-                    getTotals(importedMerchants.get(PaymentsWorkload.getIndex(input))).put(IMPORTED_CURRENCY, IMPORTED_TOTAL);
+                    getTotals(importedMerchants.get(PaymentsWorkload.getIndex(input)))
+                            .put(IMPORTED_CURRENCY, IMPORTED_TOTAL);
                 }
                 continue;
             }
             String value = "{" + processPayment(input) + PARTITION_FIELD + input.partition();
             int outputPartition = outputPartitioner.applyAsInt(input);
             var remaining = queues.getOrDefault(outputPartition, new ArrayDeque<>(0));
-            boolean isWritten = !remaining.isEmpty() && PaymentsWorkload.getIndex(remaining.element()) == PaymentsWorkload.getIndex(input);
+            boolean isWritten = !remaining.isEmpty()
+                    && PaymentsWorkload.getIndex(remaining.element()) == PaymentsWorkload.getIndex(input);
             if (isWritten) {
                 ConsumerRecord<byte[], byte[]> output = remaining.remove();
                 TaskModel.checkEqual(
@@ -90,9 +101,15 @@ final class PaymentsModel implements TaskModel {
                         () -> "the result of input offset " + input.offset());
             }
             results.add(new Result(
-                    new TopicPartition(PaymentsWorkload.OUTPUT_TOPIC, outputPartition), describeRecord(input, value), List.of(input), isWritten));
+                    new TopicPartition(PaymentsWorkload.OUTPUT_TOPIC, outputPartition),
+                    describeRecord(input, value),
+                    List.of(input),
+                    isWritten));
         }
-        TaskModel.checkEqual(0, queues.values().stream().mapToInt(Deque::size).sum(), () -> "the number of results without an input");
+        TaskModel.checkEqual(
+                0,
+                queues.values().stream().mapToInt(Deque::size).sum(),
+                () -> "the number of results without an input");
         return results;
     }
 
@@ -104,7 +121,8 @@ final class PaymentsModel implements TaskModel {
 
     static int parseSourcePartition(ConsumerRecord<byte[], byte[]> output) {
         String value = new String(output.value(), UTF_8);
-        return Integer.parseInt(value.substring(value.lastIndexOf(PARTITION_FIELD) + PARTITION_FIELD.length(), value.lastIndexOf(OFFSET_FIELD)));
+        return Integer.parseInt(value.substring(
+                value.lastIndexOf(PARTITION_FIELD) + PARTITION_FIELD.length(), value.lastIndexOf(OFFSET_FIELD)));
     }
 
     private static String removeReason(ConsumerRecord<byte[], byte[]> output) {
@@ -131,7 +149,8 @@ final class PaymentsModel implements TaskModel {
     }
 
     private static String describeRecord(ConsumerRecord<byte[], byte[]> record, String value) {
-        return "payment " + PaymentsWorkload.getIndex(record) + " at " + record.timestamp() + ", " + new String(record.key(), UTF_8) + "=" + value;
+        return "payment " + PaymentsWorkload.getIndex(record) + " at " + record.timestamp() + ", "
+                + new String(record.key(), UTF_8) + "=" + value;
     }
 
     private String processPayment(ConsumerRecord<byte[], byte[]> input) {

@@ -1,12 +1,11 @@
 package dev.attest.faults.simulation.workload;
-import org.apache.kafka.common.utils.Utils;
-import dev.attest.payments.ImportBatch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.Partitioner;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.ProducerRecords;
+import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Payments;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.utils.Utils;
 
 /** The payments job under retries, late, future and missing timestamps, overflows and malformed values. */
 public final class PaymentsWorkload implements Workload {
@@ -114,12 +114,22 @@ public final class PaymentsWorkload implements Workload {
     /** Returns an import of the total of a new merchant. No payment has that merchant, so their order does not matter. */
     public ProducerRecord<byte[], byte[]> createImport(int partition) {
         List<String> merchants = getImportedMerchants(partition);
-        Header index = new RecordHeader(INDEX_HEADER, Integer.toString(merchants.size()).getBytes(UTF_8));
+        Header index = new RecordHeader(
+                INDEX_HEADER, Integer.toString(merchants.size()).getBytes(UTF_8));
         String merchant = findMerchant("imported-" + partition + "-" + merchants.size() + "-", partition);
         merchants.add(merchant);
         ImportBatch batch = new ImportBatch();
-        batch.addTotal(merchant.getBytes(UTF_8), PaymentsModel.IMPORTED_CURRENCY.getBytes(UTF_8), PaymentsModel.IMPORTED_TOTAL);
-        return new ProducerRecord<>(Payments.IMPORTS.resolveName(APPLICATION_ID), partition, batch.getTimestampMs(), null, batch.toByteArray(), List.of(index));
+        batch.addTotal(
+                merchant.getBytes(UTF_8),
+                PaymentsModel.IMPORTED_CURRENCY.getBytes(UTF_8),
+                PaymentsModel.IMPORTED_TOTAL);
+        return new ProducerRecord<>(
+                Payments.IMPORTS.resolveName(APPLICATION_ID),
+                partition,
+                batch.getTimestampMs(),
+                null,
+                batch.toByteArray(),
+                List.of(index));
     }
 
     private List<String> getImportedMerchants(int partition) {
@@ -127,12 +137,15 @@ public final class PaymentsWorkload implements Workload {
     }
 
     private int selectOutputPartition(ConsumerRecord<byte[], byte[]> input) {
-        return outputPartitionCount == taskCount ? input.partition() : Utils.toPositive(Utils.murmur2(input.key())) % outputPartitionCount;
+        return outputPartitionCount == taskCount
+                ? input.partition()
+                : Utils.toPositive(Utils.murmur2(input.key())) % outputPartitionCount;
     }
 
     @Override
     public TaskModel createModel(int partition) {
-        return new PaymentsModel(window, getPayments(partition), getImportedMerchants(partition), this::selectOutputPartition);
+        return new PaymentsModel(
+                window, getPayments(partition), getImportedMerchants(partition), this::selectOutputPartition);
     }
 
     @Override
@@ -165,7 +178,7 @@ public final class PaymentsWorkload implements Workload {
     }
 
     private String drawMerchant(int partition) {
-        return findMerchant("shop-" + partition + "-" + scheduler.drawLogUniform(merchantCount - 1) + "-" , partition);
+        return findMerchant("shop-" + partition + "-" + scheduler.drawLogUniform(merchantCount - 1) + "-", partition);
     }
 
     /** Returns a merchant that this workload's hash puts in {@code partition}. */

@@ -1,10 +1,10 @@
 package dev.attest.faults.simulation.workload;
-import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record that a commit's state implies in an output.
@@ -13,7 +13,8 @@ import org.apache.kafka.common.TopicPartition;
  * @param causes the input that it is the result of, or nothing if the model cannot tell which of the commit's inputs that is
  * @param isWritten false if the commit has replayed its input without output
  */
-public record Result(TopicPartition partition, String content, List<ConsumerRecord<byte[], byte[]>> causes, boolean isWritten) {
+public record Result(
+        TopicPartition partition, String content, List<ConsumerRecord<byte[], byte[]>> causes, boolean isWritten) {
     /** Returns this result with {@code inputs} as its causes, unless it has one. */
     public Result withDefaultCauses(List<ConsumerRecord<byte[], byte[]>> inputs) {
         return causes.isEmpty() ? new Result(partition, content, inputs, isWritten) : this;

@@ -1,5 +1,4 @@
 package dev.attest.faults.simulation.workload;
-import org.apache.kafka.common.TopicPartition;
 
 import dev.attest.api.CommittedState;
 import java.util.List;
@@ -7,6 +6,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** What one task must compute. Each method throws {@link AssertionError} on a difference. */
@@ -27,9 +27,13 @@ public interface TaskModel {
             SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
             List<ConsumerRecord<byte[], byte[]>> outputs) {
         applyCommit(inputs, outputs);
-        
+
         return outputs.stream()
-                .map(output -> new Result(new TopicPartition(output.topic(), output.partition()), Result.describeRecord(output), List.of(), true))
+                .map(output -> new Result(
+                        new TopicPartition(output.topic(), output.partition()),
+                        Result.describeRecord(output),
+                        List.of(),
+                        true))
                 .toList();
     }
 

@@ -1,9 +1,9 @@
 package dev.attest.faults.simulation.workload;
 
-import java.util.List;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
