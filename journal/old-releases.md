@@ -63,3 +63,6 @@ the task on all workers.
 | A store definition of an unknown kind (chosen) | 0.3.0 refuses it as a newer format, in commit records and in manifests, and names "#feature level 4" |
 
 **Test.** `SchemaCodecTest`, and the final check of the logs in `RollingUpgradeIT`.
+
+**Model review.** Agreed. Leader epochs start at 0 in both topics, and no request returns a topic's creation time. The halt is the safe
+default, and `UnknownInputIdTest` covers both ways on.

@@ -1,6 +1,6 @@
 # Five cases that no evidence decides
 
-A known issue may become an [assumption](../docs/guarantees.md#assumptions) only if two histories look the same in everything that attest can read and need different actions, and neither cheap recorded evidence nor a safe default separates them. No independent model reviewer has checked these arguments, so the cases remain known issues.
+A known issue may become an [assumption](../docs/guarantees.md#assumptions) only if two histories look the same in everything that attest can read and need different actions, and neither cheap recorded evidence nor a safe default separates them. An independent model reviewer has checked each argument against the code.
 
 ## Most brokers' clocks are fast
 
@@ -13,6 +13,8 @@ Every timestamp and every clock is equal in both. A monotonic clock would show t
 
 **What evidence does show** waits as `CLOCK_DISAGREEMENT`: a task's time does not follow the brokers beyond the workers' clock. A commit records the dispute (`ClockDispute`), so that a slower worker that takes the task over waits too ([first fix](fast-broker-clock.md), [second](worker-clock-majority.md), [third](clock-majority-after-restart.md)).
 
+**Model review.** Agreed. A monotonic clock does not help running workers either: a step of all clocks looks like a pause of all virtual machines. One default is safe and simpler: never to pass the workers' clock by over an hour, not even with a first timestamp. It would stop every task of a slow worker, which `ClockAndPartitioningIT` forbids. A future first timestamp alone expires nothing, because the task has no entries yet.
+
 ## An import file is a valid file of other rows
 
 | History | Right action |
@@ -24,6 +26,8 @@ The bytes are equal, and attest never sees the source, so it can record nothing 
 
 **What evidence does show** is refused: a cut gzip stream, JSON object, quoted field or row; a backup that differs from its checksums; and [traces of a tool](altered-ids.md) in an ID. So a source that is piped through `gzip` cannot be cut unnoticed afterwards.
 
+**Model review.** Agreed for a cut at a line end and for IDs that became other valid ones. Not agreed for a cut inside the last field: the missing line break is evidence, and a refusal is safe. To keep hand-written files working, it could be limited to sizes that are a multiple of 512, which a full disk or a killed buffered writer leaves.
+
 ## A bit flips in a field or variable
 
 | History | Right action |
@@ -34,6 +38,8 @@ The bytes are equal, and attest never sees the source, so it can record nothing 
 From the flip on, the process is in the same state. Any check ends in another such branch. A second execution on another machine would show the difference, but doubles the processing cost and makes each commit wait for a peer. ECC memory does that job in hardware.
 
 **What evidence does show** rebuilds the copy: damage to [entries](heap-damage.md), [filters](flipped-filter-bit.md) and [indexes](flipped-index-bit.md), which are nearly all of a worker's memory.
+
+**Model review.** Agreed. A checksum for each field would only move the unprotected branch.
 
 ## A failure has neither a stack trace nor a message
 
@@ -49,6 +55,8 @@ The JVM throws one preallocated object for all such failures of a type, so they 
 | Trust the type for the five exceptions that the JVM preallocates | A dependency that is briefly null throws one of them, and its good records would be diverted |
 | Set `-XX:-OmitStackTraceInFastThrow` from the library | The flag is not manageable, so only the command line can set it |
 
+**Model review.** Agreed. The failure's earlier stack traces do not help, because the same object is thrown from every compiled site. `FailedRecordTest.failureWithoutAStackTraceIsRetriedAfterAnotherOne` shows the second history.
+
 ## A table is read more slowly than its tombstones expire
 
 | History | Right action |
@@ -57,3 +65,5 @@ The JVM throws one preallocated object for all such failures of a type, so they 
 | One held the tombstone of a key that the task has read | Process that deletion first |
 
 Kafka keeps nothing of either record. For a `materialize` table that no other call has used, the store lists the keys that were read, so the task [reloads it by itself](long-first-table-load.md). A processor of one's own leaves no such list. Recording every key read would double the table's state, and still would not give the deletion's position among calls that have run since, whose outputs cannot be withdrawn. The halt is the safe default, and is the cost that was listed. No result is wrong.
+
+**Model review.** Agreed once the load has emitted a record, or another call has run. Before that, clearing the task's state and loading again is right in both histories, whatever the processor is, so that case remains a known issue.

@@ -18,6 +18,10 @@ the old system does not take part. Only Kafka's ACLs can exclude an unknown prod
 confirmation at every takeover would separate nothing: it is the instruction `Stop the old system now` once more, and would end the
 unattended `--start-from-group`. If that producer commits offsets, the task still halts and names them.
 
+**Model review.** Agreed for a producer that Kafka does not list, or whose name and writes fit another system. Two IDs are visible but
+leave the fence complete: one that starts with the group's name and has written only another topic, and one whose open transaction has
+registered the output and has written only another topic. They remain a known issue.
+
 ## Payments in the old input after a move to a new one
 
 | Case | Evidence | Outcome |
@@ -33,6 +37,10 @@ credentials on every worker, and a move often follows that cluster's loss.
 on another cluster or is deleted before a worker has checked it. The new cluster has the same bytes in both. A needs a start, and B a
 refusal. The export cannot record a later write. The default is now the refusal, so what remains is a wrong confirmation, or a write
 after the check has ended.
+
+**Model review.** Agreed for another cluster and for a deleted topic. A topic that is created again under the old name can have any
+purpose, so a payment there is like one in any other wrong topic. Not agreed for the end of the check at a loss of the control topic: a
+commit could hold the offsets. That remains a known issue.
 
 ## Aborted records of a deleted input
 

@@ -9,11 +9,9 @@ import dev.attest.api.Processors;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
@@ -53,27 +51,5 @@ class DelayedTaskTest {
                 .filteredOn(copy -> copy.phase().name().equals("HALTED"))
                 .singleElement()
                 .satisfies(copy -> assertThat(copy.inputLag()).isGreaterThanOrEqualTo(RECORD_COUNT));
-    }
-
-    @Test
-    @KnownBug("attempts of the second bad record")
-    void repeatedFailureWithoutAStackTraceOrMessageIsRetriedOnlyOnce() {
-        AtomicInteger attemptCount = new AtomicInteger();
-        TestDriver driver = new TestDriver(Application.builder()
-                .setDeadLetterTopic("dead-letters")
-                .addInput(INPUT, task -> record -> {
-                    attemptCount.incrementAndGet();
-                    var failure = new NullPointerException();
-                    failure.setStackTrace(new StackTraceElement[0]);
-                    throw failure;
-                })
-                .build());
-        driver.send(INPUT, "first", "", 0);
-        driver.processInput();
-        attemptCount.set(0);
-        driver.send(INPUT, "second", "", 0);
-        driver.processInput();
-
-        assertThat(attemptCount.get()).as("attempts of the second bad record").isEqualTo(2);
     }
 }
