@@ -23,6 +23,8 @@ The step belongs to a store and not to the task, because an operator or an untim
 
 Timers and windows are not translated. They name times, and fire or close with their results when those times pass.
 
+On a real broker, 0.3.0 stored 100 IDs in seconds; after the upgrade, the correction and a rebuild from the changelog, all 150 retries were duplicates. 0.3.0 itself accepted them again.
+
 Any jump beyond a window is logged, at most once a minute unless it doubles.
 
 ## Wrong guesses

@@ -7,6 +7,7 @@ import dev.attest.runtime.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,24 +42,33 @@ final class TimeJumpReporter {
         return timeToLive == null ? Long.MAX_VALUE : timeToLive.toMillis();
     }
 
-    /** Follows each step. Sparse input jumps at every record, so within a minute only a far larger jump is reported too. */
+    /** Follows each step. */
     void recordTime(long streamTimeMs) {
-        long jumpMs = streamTimeMs - previousTimeMs;
-        if (jumpMs > minLifetimeMs
-                && previousTimeMs > 0
-                && (clock.getMonotonicMs() >= nextWarningMs || jumpMs / 2 > reportedJumpMs)) {
-            nextWarningMs = clock.getMonotonicMs() + WARNING_INTERVAL_MS;
-            reportedJumpMs = jumpMs;
-            LOGGER.warn(
-                    "The stream time of task {} jumped from {} to {}, which exceeds the window or time to live of stores {}",
-                    partition,
-                    Instant.ofEpochMilli(previousTimeMs),
-                    Instant.ofEpochMilli(streamTimeMs),
-                    stores.stream()
-                            .filter(store -> jumpMs > getLifetimeMs(store))
-                            .map(StoreSpec::name)
-                            .toList());
+        String warning = findWarning(streamTimeMs);
+        if (warning != null) {
+            LOGGER.warn("{}", warning);
         }
+    }
+
+    /** Sparse input jumps at every record, so within a minute only a far larger jump is reported too. */
+    @Nullable
+    String findWarning(long streamTimeMs) {
+        long startMs = previousTimeMs;
+        long jumpMs = streamTimeMs - startMs;
         previousTimeMs = streamTimeMs;
+        if (jumpMs <= minLifetimeMs
+                || startMs == 0
+                || (clock.getMonotonicMs() < nextWarningMs && jumpMs / 2 <= reportedJumpMs)) {
+            return null;
+        }
+        nextWarningMs = clock.getMonotonicMs() + WARNING_INTERVAL_MS;
+        reportedJumpMs = jumpMs;
+        return "The stream time of task " + partition + " jumped from " + Instant.ofEpochMilli(startMs) + " to "
+                + Instant.ofEpochMilli(streamTimeMs)
+                + ", which exceeds the window or time to live of stores "
+                + stores.stream()
+                        .filter(store -> jumpMs > getLifetimeMs(store))
+                        .map(StoreSpec::name)
+                        .toList();
     }
 }

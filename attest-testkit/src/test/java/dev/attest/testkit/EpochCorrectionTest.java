@@ -15,6 +15,7 @@ import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.control.ControlRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -72,6 +74,24 @@ class EpochCorrectionTest {
         }
 
         assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).isEqualTo(expected);
+    }
+
+    /** Feature level 3 records no pending correction. */
+    @Test
+    void entriesOfFeatureLevel3CountAsWrittenAtTheCorrection() {
+        Deployment deployment = new Deployment(1, INPUT.name(), OUTPUT.name());
+        var unusedHold = deployment.operator.append(new ControlRecord.LevelHold());
+        deployment.deploy(createApplication(1), 0);
+        deployment.sendToAll(INPUT.name(), "", 1_000);
+        deployment.settle();
+        deployment.killWorker(0);
+        var unusedRelease = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
+        deployment.deploy(createApplication(1), 0);
+
+        deployment.sendToAll(INPUT.name(), "", deployment.scheduler.getEpochMs());
+        deployment.settle();
+
+        assertThat(deployment.readValues(OUTPUT.name(), 0)).containsExactly("false,false", "true,true");
     }
 
     private static void assertQueries(TestDriver driver, Map<String, Long> writeTimesMs, long timeMs) {
