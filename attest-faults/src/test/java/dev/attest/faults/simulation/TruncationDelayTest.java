@@ -3,6 +3,8 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.task.PhaseName;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,11 @@ class TruncationDelayTest extends LoadedFleetTestBase {
     @Override
     long getTruncationDelayMs() {
         return RESTARTS_PER_DELAY * RESTART_INTERVAL_MS;
+    }
+
+    @Override
+    Workload createWorkload(int taskCount) {
+        return new PaymentsWorkload(scheduler, taskCount).omitImplausibleTimestamps();
     }
 
     @Test

@@ -49,6 +49,7 @@ public final class PaymentsWorkload implements Workload {
     private final Set<String> generatedIds = new HashSet<>();
     private final Map<Integer, List<String>> importedMerchants = new HashMap<>();
     private int idCount;
+    private double implausibleTimestampChance = 0.005;
     private int outputPartitionCount;
 
     /** Generates the payments of a single task. */
@@ -69,6 +70,15 @@ public final class PaymentsWorkload implements Workload {
         return new ApplicationProgram(Payments.createApplication(INPUT_TOPIC, OUTPUT_TOPIC, window), APPLICATION_ID);
     }
 
+    /**
+     * The ID of a payment with an implausible timestamp is stamped with the brokers' clock, which event time never reaches. So
+     * its commit stays the rebuild start, and the changelog is never truncated beyond it.
+     */
+    public PaymentsWorkload omitImplausibleTimestamps() {
+        implausibleTimestampChance = 0;
+        return this;
+    }
+
     /** Gives the workers that start from now on {@code factor} times the model's window. */
     public void setWindowFactor(int factor) {
         program = createProgram(window.multipliedBy(factor));
@@ -85,7 +95,7 @@ public final class PaymentsWorkload implements Workload {
         Payment payment = drawPayment(partition, payments);
         String value = "{\"payment_id\":\"" + payment.id() + "\",\"amount_minor\":" + payment.amountMinor()
                 + (payment.isMalformed() ? "" : ",\"currency\":\"" + payment.currency() + "\"}");
-        long timestampMs = scheduler.drawChance(0.005)
+        long timestampMs = scheduler.drawChance(implausibleTimestampChance)
                 ? IMPLAUSIBLE_TIMESTAMPS_MS.get(payments.size() % IMPLAUSIBLE_TIMESTAMPS_MS.size())
                 : eventTimeMs - scheduler.drawLogUniform(2 * window.toMillis());
         Header index =
