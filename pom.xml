@@ -16,6 +16,7 @@
   <modules>
     <module>attest-api</module>
     <module>attest-store</module>
+    <module>attest-s3</module>
     <module>attest-kafka</module>
     <module>attest-runtime</module>
     <module>attest-testkit</module>
@@ -73,6 +74,11 @@
       <dependency>
         <groupId>dev.attest</groupId>
         <artifactId>attest-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.attest</groupId>
+        <artifactId>attest-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

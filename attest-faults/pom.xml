@@ -34,6 +34,11 @@
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
+      <artifactId>attest-s3</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.attest</groupId>
       <artifactId>attest-cli</artifactId>
       <scope>test</scope>
     </dependency>

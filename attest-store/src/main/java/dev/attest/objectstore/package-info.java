@@ -1,0 +1,5 @@
+/** Stores of immutable named objects, which hold snapshots. */
+@NullMarked
+package dev.attest.objectstore;
+
+import org.jspecify.annotations.NullMarked;
