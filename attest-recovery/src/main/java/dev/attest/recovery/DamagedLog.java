@@ -320,7 +320,9 @@ public final class DamagedLog implements AutoCloseable {
         long endOffset = waitForResult(
                 "the last stable offset of " + changelog, source.getLog().getStableOffset(changelog));
         return auditHistory(
-                partition, endOffset, history -> OutputAudit.findLosses(source.getLog(), history, description));
+                partition,
+                endOffset,
+                history -> OutputAudit.findLosses(source.getLog(), history, description, /* restoresMarkers= */ true));
     }
 
     @Nullable

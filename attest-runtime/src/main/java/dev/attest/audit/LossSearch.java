@@ -39,6 +39,7 @@ final class LossSearch {
     private final BatchIndex output;
     private final long logStart;
     private final boolean requiresProof;
+    private final boolean restoresMarkers;
 
     /** Torn transactions whose records in this partition a repair has repeated. */
     private final Set<TransactionId> superseded = new HashSet<>();
@@ -63,7 +64,13 @@ final class LossSearch {
     private boolean lacksLostCommit;
 
     /** Unless {@code requiresProof}, no checkpoint says which topics and elections concern the transactions, so only a contradiction after an election counts. */
-    LossSearch(TaskHistory history, TopicPartition partition, long logStart, boolean requiresProof) {
+    LossSearch(
+            TaskHistory history,
+            TopicPartition partition,
+            long logStart,
+            boolean requiresProof,
+            boolean restoresMarkers) {
+        this.restoresMarkers = restoresMarkers;
         this.history = history;
         this.partition = partition;
         this.logStart = logStart;
@@ -132,7 +139,9 @@ final class LossSearch {
                 superseded.addAll(transaction.listRepairedTransactions());
                 if (lacksLostCommit || !intactProducerIds.contains(transaction.id.producerId())) {
                     return findDecidedTrace(transaction.id, range)
-                            .thenCompose(trace -> judgeTrace(transaction, commitOffset, range, trace, span));
+                            .thenCompose(trace -> lacksOnlyMarker(trace, range)
+                                    ? completedFuture(null)
+                                    : judgeTrace(transaction, commitOffset, range, trace, span));
                 }
             }
         }
@@ -194,12 +203,16 @@ final class LossSearch {
         isProven |= isContradicted;
     }
 
-    /** Gives an open trace only if the partition lacks some of the transaction's records, of any task. */
+    private static boolean lacksOnlyMarker(Trace trace, OutputIndex.Range range) {
+        return trace.isOpen() && trace.hasRecords(0, range.getTotalRecordCount());
+    }
+
+    /** If it restores markers, it gives an open trace only if the partition lacks some of the transaction's records, of any task. */
     private CompletableFuture<Trace> findDecidedTrace(TransactionId id, OutputIndex.Range range) {
         EvidenceReader reader = history.reader;
         return output.waitForMarker(id, range.searchOffset(), reader.getNowMs() + MARKER_TIMEOUT_MS)
                 .thenCompose(trace -> {
-                    if (!trace.isOpen() || !trace.hasRecords(0, range.getTotalRecordCount())) {
+                    if (!restoresMarkers || !lacksOnlyMarker(trace, range)) {
                         return completedFuture(trace);
                     }
                     long offset = trace.batches().get(0).baseOffset();

@@ -36,6 +36,7 @@ public final class OutputAudit {
             long markerDeadlineMs,
             CompletableFuture<Void> markerWait,
             boolean requiresProof,
+            boolean restoresMarkers,
             List<LostResults> losses) {}
 
     private final LogDescription description;
@@ -43,6 +44,7 @@ public final class OutputAudit {
     private final PartitionMonitor monitor;
     private final Map<TopicPartition, PartitionAudit> partitions = new LinkedHashMap<>();
     private final List<LostResults> losses = new ArrayList<>();
+    private boolean restoresMarkers = true;
     private boolean isLoaded;
     private boolean hasCheckpoint;
     private long auditedPosition;
@@ -53,21 +55,28 @@ public final class OutputAudit {
         this.monitor = monitor;
     }
 
-    /** Gives what the task's next owner would find, in each of the outputs that {@code description} has. */
+    /**
+     * Gives what the task's next owner would find, in each of the outputs that {@code description} has.
+     *
+     * @param restoresMarkers if false, it writes nothing, and a transaction that lacks only its marker counts as present
+     */
     public static CompletableFuture<List<LostResults>> findLosses(
-            Log log, TaskHistory history, LogDescription description) {
-        return createForCommand(log, history, description).auditAll(history);
+            Log log, TaskHistory history, LogDescription description, boolean restoresMarkers) {
+        OutputAudit audit = createForCommand(log, history, description);
+        audit.restoresMarkers = restoresMarkers;
+        return audit.auditAll(history);
     }
 
     /**
      * Records that an operator has accepted the task's present {@link #findLosses losses}, or has written them again.
+     * It appends the checkpoint also without a loss, so that the changelog before it can be deleted.
      * Requires that the task is fenced, and that {@code history} includes every transaction.
      */
     public static CompletableFuture<Void> acceptLosses(Log log, TaskHistory history, LogDescription description) {
         OutputAudit audit = createForCommand(log, history, description);
         EvidenceReader reader = history.reader;
         return audit.auditAll(history)
-                .thenCompose(losses -> losses.isEmpty()
+                .thenCompose(losses -> audit.partitions.isEmpty()
                         ? completedFuture(null)
                         : EvidenceReader.runAll(
                                         losses.stream().map(LostResults::output).toList(),
@@ -173,7 +182,15 @@ public final class OutputAudit {
         CompletableFuture<Void> markerWait = markerDeadlineMs > history.reader.getNowMs()
                 ? history.reader.waitUntilMs(markerDeadlineMs)
                 : completedFuture(null);
-        Round round = new Round(history, monitor, auditedPosition, markerDeadlineMs, markerWait, hasCheckpoint, losses);
+        Round round = new Round(
+                history,
+                monitor,
+                auditedPosition,
+                markerDeadlineMs,
+                markerWait,
+                hasCheckpoint,
+                restoresMarkers,
+                losses);
         Set<TopicPartition> unaudited = new LinkedHashSet<>(partitions.keySet());
         return EvidenceReader.runAll(
                         partitions.entrySet(),

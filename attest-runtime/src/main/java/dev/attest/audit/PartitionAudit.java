@@ -103,19 +103,18 @@ final class PartitionAudit {
         return listSuspectSpans(round, writes, state)
                 .thenCompose(spans -> spans.isEmpty()
                         ? completedFuture(advanceAnchor(writes, state, state.highWatermark()))
-                        : searchLoss(round.history(), spans, round.requiresProof() && !anchor.equals(Anchor.NONE))
-                                .thenCompose(loss -> {
-                                    loss.ifPresent(round.losses()::add);
-                                    return loss.isPresent()
-                                            ? completedFuture(false)
-                                            : fetchState(round, Long.MAX_VALUE)
-                                                    .thenApply(after -> after.isPresent()
-                                                            && after.get().leaderEpoch() == state.leaderEpoch()
-                                                            && advanceAnchor(
-                                                                    writes,
-                                                                    state,
-                                                                    after.get().highWatermark()));
-                                }));
+                        : searchLoss(round, spans).thenCompose(loss -> {
+                            loss.ifPresent(round.losses()::add);
+                            return loss.isPresent()
+                                    ? completedFuture(false)
+                                    : fetchState(round, Long.MAX_VALUE)
+                                            .thenApply(after -> after.isPresent()
+                                                    && after.get().leaderEpoch() == state.leaderEpoch()
+                                                    && advanceAnchor(
+                                                            writes,
+                                                            state,
+                                                            after.get().highWatermark()));
+                        }));
     }
 
     /** Gives the transactions that an election can have affected, or that can lack their markers. */
@@ -147,12 +146,14 @@ final class PartitionAudit {
                         .toList());
     }
 
-    private CompletableFuture<Optional<LostResults>> searchLoss(
-            TaskHistory history, List<LossSearch.Span> spans, boolean requiresProof) {
-        return history.reader
+    private CompletableFuture<Optional<LostResults>> searchLoss(OutputAudit.Round round, List<LossSearch.Span> spans) {
+        boolean requiresProof = round.requiresProof() && !anchor.equals(Anchor.NONE);
+        return round.history()
+                .reader
                 .sendRequest("list the offsets of " + partition, log -> log.getOffsets(partition))
-                .thenCompose(
-                        offsets -> new LossSearch(history, partition, offsets.start(), requiresProof).findLoss(spans));
+                .thenCompose(offsets -> new LossSearch(
+                                round.history(), partition, offsets.start(), requiresProof, round.restoresMarkers())
+                        .findLoss(spans));
     }
 
     private boolean advanceAnchor(List<Write> writes, PartitionMonitor.State state, long markerEnd) {
