@@ -60,6 +60,17 @@ public final class MoveInput {
                 InputPosition target = findTarget(log, input, position, requested.get(topic), keepsOffsets);
                 if (target != null) {
                     plan.moveInput(topic, target, keepsOffsets && FormerPositions.isUndecided(position));
+                } else if (!log.isNamedAction()) {
+                    // The resume handles an undecided position.
+                    if (!FormerPositions.isFormer(position)) {
+                        log.addLoss(
+                                Loss.Kind.REPEATED_RESULTS,
+                                partition,
+                                policy.mayRepeat(),
+                                "Kafka cannot tell which records of " + input
+                                        + " were processed, so the task reads them all. 'move-input --partition --topic --offset' gives the first unprocessed one instead");
+                        plan.moveInput(topic, InputProbe.getStart(log, input), /* keepsOffsets= */ false);
+                    }
                 } else if (requested.isEmpty()) {
                     unknown.add(input + " (last at " + FormerPositions.formatOffset(position) + ")");
                 }

@@ -232,6 +232,11 @@ final class OperatorSession implements AutoCloseable {
         return chain.parent();
     }
 
+    /** Returns the chain for commits of a state that continues no earlier one. */
+    CommitChain getChain() {
+        return chain;
+    }
+
     /**
      * Returns the chain for commits of the state at {@code source}. They keep its claim offset, which tells the next owner
      * the agreement under which that state was computed.

@@ -9,7 +9,6 @@ import dev.attest.execution.TableLoad;
 import dev.attest.log.InputGaps;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
-import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -389,6 +388,17 @@ final class PositionPlan {
                     obstacle + ". Pass --skip-results to continue without the missing results");
             return;
         }
+        if (task.results().findRecord(0) == null) {
+            addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    task.input(),
+                    resultsEnd,
+                    FormerPositions.getOffset(progress, topic),
+                    policy.mayRepeat(),
+                    task.output()
+                            + " has no result. If it was recreated, readers of the former topic get those results again."
+                            + " --skip-results does not write them");
+        }
         setPosition(topic, planRewind(task, found));
         // The earlier state can be inside a replay, which the task then repeats.
         progress = ReplayExpectation.replaceAttribute(
@@ -565,9 +575,12 @@ final class PositionPlan {
         }
         String obstacle = describeRewindObstacle(task, found, resultsEnd);
         if (obstacle != null || found == null) {
-            throw createRefusal(obstacle
-                    + describeSkipRemedy(stateOffset)
-                    + (canConfirmState ? describeMatchRemedy(stateOffset) : ""));
+            requireAcceptance(
+                    /* isAccepted= */ false,
+                    obstacle
+                            + describeSkipRemedy(stateOffset)
+                            + (canConfirmState ? describeMatchRemedy(stateOffset) : ""));
+            return stateOffset;
         }
         return planRewind(task, found);
     }
@@ -683,15 +696,11 @@ final class PositionPlan {
         }
     }
 
-    /** Refuses an offset from the operator that the evidence contradicts. The remedy is another offset, so no hash accepts it. */
+    /** Adds the loss of an offset that the evidence does not confirm, unless an option states that it is right. */
     private void requireAcceptance(boolean isAccepted, String reason) {
         if (!isAccepted) {
-            throw createRefusal(reason);
+            log.addLoss(Loss.Kind.UNVERIFIED_RESULTS, partition, /* isAccepted= */ false, reason);
         }
-    }
-
-    private IllegalStateException createRefusal(String reason) {
-        return new RefusalException("task " + partition + " stays halted: " + reason);
     }
 
     boolean hasChanges() {

@@ -61,6 +61,7 @@ public final class Recovery {
         runDefaultActions(List.of(
                 log -> Reseed.haltOrphanedTasks(log, partitions, directory),
                 log -> Reseed.writeMissingStates(log, listHalted(log), directory, policy),
+                log -> Reseed.writeLastCopies(log, listHalted(log), directory, policy),
                 log -> isComplete.set(SetAside.moveCopies(log, partitions, directory, policy.mayRepeat()))));
         return isComplete.get();
     }
@@ -68,6 +69,7 @@ public final class Recovery {
     /** Continues every halted task from the state in its changelog. */
     public void resumeTasks() {
         runDefaultActions(List.of(
+                log -> Reseed.writeEmptyStates(log, listHalted(log), policy),
                 log -> MoveInput.moveLostPositions(log, listHalted(log), policy),
                 log -> Resume.clearHalts(log, listHalted(log), policy)));
     }

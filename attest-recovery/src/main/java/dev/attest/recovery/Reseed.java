@@ -28,7 +28,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +100,11 @@ public final class Reseed {
     }
 
     public static void writeCopies(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
+        writeCopies(log, partitions, path, policy, /* isLastResort= */ false);
+    }
+
+    private static void writeCopies(
+            DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy, boolean isLastResort) {
         Repin.requirePinned(log);
         TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
         List<Integer> unorderedTasks = new ArrayList<>();
@@ -113,10 +117,16 @@ public final class Reseed {
             } else {
                 log.addObservation(
                         "copy of task " + partition, content.commit().header().hash());
-                writeCopy(log, partition, directory, content, policy, unorderedTasks);
+                writeCopy(
+                        log,
+                        partition,
+                        directory,
+                        inspector,
+                        content,
+                        new CopySelection(log, partition, policy, isLastResort, unorderedTasks));
             }
         }
-        if (!unorderedTasks.isEmpty()) {
+        if (!unorderedTasks.isEmpty() && log.isNamedAction()) {
             log.addRefusal(StateOrder.describeUnknownOrder(unorderedTasks));
         }
     }
@@ -129,6 +139,7 @@ public final class Reseed {
                 log,
                 partitions.stream()
                         .filter(partition -> log.findFinalCommit(partition) == null
+                                || log.hasNote(partition, HaltNote.RESEEDED)
                                 || !SetAside.isReplaceable(log, partition)
                                 || CopyAudit.auditCopy(inspector, log.getSource(), partition, /* isDeep= */ false)
                                                 .kind()
@@ -136,6 +147,65 @@ public final class Reseed {
                         .toList(),
                 path,
                 policy);
+    }
+
+    /**
+     * Follows {@link #writeMissingStates} for every disk. Writes the copies that it has skipped, with their losses, if the log
+     * cannot rebuild the task or nothing orders the two states.
+     */
+    static void writeLastCopies(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
+        writeCopies(
+                log,
+                partitions.stream()
+                        .filter(log.lockDirectory(path).listPartitions()::contains)
+                        .filter(partition -> log.findFinalCommit(partition) == null
+                                || log.hasNote(partition, HaltNote.UNORDERED)
+                                || log.hasNote(partition, HaltNote.IMPORT_ON_DISK)
+                                || !SetAside.isReplaceable(log, partition))
+                        .toList(),
+                path,
+                policy,
+                /* isLastResort= */ true);
+    }
+
+    /** Follows {@link #writeLastCopies} for every disk. Gives each task that the log cannot rebuild an empty state. */
+    static void writeEmptyStates(DamagedLog log, List<Integer> partitions, ResultPolicy policy) {
+        Repin.requirePinned(log);
+        for (int partition : partitions) {
+            CommitHeader last = log.findFinalCommit(partition);
+            if (!lacksState(log, partition, last)) {
+                continue;
+            }
+            Resume.addLossOfState(log, partition, policy);
+            log.addStep(
+                    "write an empty state of task " + partition + " to the changelog, and delete the records before it",
+                    () -> log.getEnvironment().useScratchDirectory(directory -> {
+                        try (TaskStore store =
+                                        directory.openTask(log.getSource().getIdentity(partition));
+                                OperatorSession session = new OperatorSession(log, partition)) {
+                            session.requireLastCommit(last);
+                            log.updateNotes(
+                                    partition, Set.of(HaltNote.DIVERGED), Set.of(HaltNote.MOVED, HaltNote.UNORDERED));
+                            session.commitRecords(records -> store.exportState(
+                                    session.getChain(), InputProgress.INITIAL, RECORD_BYTES, records));
+                            session.deleteEarlierRecords();
+                            log.updateNotes(partition, Set.of(HaltNote.RESEEDED), Set.of());
+                        }
+                    }));
+        }
+    }
+
+    /** Reads the whole chain only if the halt gives a reason to. A task without any record needs no commit to start. */
+    private static boolean lacksState(DamagedLog log, int partition, @Nullable CommitHeader last) {
+        long logStart = log.getSource().getOffsets(partition).start();
+        if (last == null) {
+            return logStart > 0;
+        }
+        return (logStart > last.rebuildStart().offset()
+                        || log.findCause(partition) instanceof HaltCause.BrokenChain
+                        || log.hasNote(partition, HaltNote.DIVERGED)
+                        || Repin.needsReseed(log, partition))
+                && !SetAside.isReplaceable(log, partition);
     }
 
     /** A command that ended between its commit and its note can have left a disk that the log no longer continues. */
@@ -152,14 +222,14 @@ public final class Reseed {
             DamagedLog log,
             int partition,
             StateDirectory directory,
+            TaskInspector inspector,
             TaskReport.Content content,
-            ResultPolicy policy,
-            List<Integer> unorderedTasks) {
+            CopySelection selection) {
+        ResultPolicy policy = selection.policy();
         log.getSource().useSchemaOf(partition, content.commit().header());
         CommitHeader last = log.findFinalCommit(partition);
         String missingSchema = policy.mayRepeat() ? null : log.describeMissingSchema(partition);
-        if (missingSchema != null) {
-            log.printLine("Task " + partition + ": skipped, because " + missingSchema);
+        if (missingSchema != null && !selection.acceptLoss(Loss.Kind.REPEATED_RESULTS, List.of(), missingSchema)) {
             return;
         }
         Descendants descendants =
@@ -183,12 +253,12 @@ public final class Reseed {
                         && hasEqualProgress(progress, last.progress()));
         if (!isAtLastCommit
                 && !policy.mayRepeat()
-                && !checkNewestState(
-                        log,
-                        partition,
+                && !selection.checkNewestState(
                         progress,
-                        last == null ? null : new StateOrder(log, content.identity(), newest, progress, last),
-                        unorderedTasks)) {
+                        last == null ? null : new StateOrder(log, content.identity(), newest, progress, last))) {
+            return;
+        }
+        if (hasLoggedState && !log.isNamedAction() && SetAside.isReplaceable(log, partition)) {
             return;
         }
         if (policy.mayRepeat() && last != null && !hasLoggedState) {
@@ -206,12 +276,15 @@ public final class Reseed {
                 && position != null
                 && !FormerPositions.isFormer(position)
                 && task.lacksResults(log, progress);
-        if (isAheadOfResults && !isAtLastCommit && !policy.maySkip()) {
-            log.printLine(
-                    "Task " + partition + ": skipped, because the disk's input " + DamagedLog.formatPositions(progress)
-                            + " is ahead of the results, which end at offset "
-                            + Objects.requireNonNull(task).getEndOffset()
-                            + ". Use an older disk, or the log with set-aside. If neither has the task, --skip-results accepts this disk");
+        if (isAheadOfResults
+                && !isAtLastCommit
+                && !policy.maySkip()
+                && !selection.acceptMissingResults(Objects.requireNonNull(task), progress)) {
+            return;
+        }
+        Evidence evidence = inspector.verifyTaskContent(content.identity()).evidence();
+        if (evidence.kind() == Evidence.Kind.DAMAGED) {
+            log.printLine("Task " + partition + ": skipped, because " + evidence.detail());
             return;
         }
         boolean mayNeedRewind = isAheadOfResults
@@ -260,65 +333,20 @@ public final class Reseed {
                                 mayNeedRewind
                                         ? Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED)
                                         : Set.of(HaltNote.RESEEDED),
-                                findResolvedNotes(log, partition, progress, policy));
+                                findResolvedNotes(log, partition, progress, selection));
                     }
                 });
     }
 
-    /** Returns whether nothing newer than {@code disk} is known. Otherwise prints why, or adds the task to {@code unorderedTasks}. */
-    private static boolean checkNewestState(
-            DamagedLog log,
-            int partition,
-            InputProgress disk,
-            @Nullable StateOrder states,
-            List<Integer> unorderedTasks) {
-        StateOrder.Order order = states == null ? StateOrder.Order.LATER : states.compareStates();
-        Map<String, Long> published = log.findLaterPublishedOffsets(partition, disk);
-        // Kafka deletes a group's offsets with their topic, so they are not those of a former position.
-        // Such an offset excludes the disk only if the task cannot read the records before it again.
-        disk.positions().forEach((topic, position) -> {
-            if (FormerPositions.isFormer(position)
-                    && !FormerPositions.isUndecided(position)
-                    && log.getDescription().topics().containsKey(topic)) {
-                TopicPartition current = new TopicPartition(topic, partition);
-                Long offset = log.findPublishedOffsetAfterDeletion(current);
-                if (offset != null) {
-                    published.put(topic, offset);
-                } else if (published.containsKey(topic)
-                        && published.get(topic)
-                                <= InputProbe.getOffsets(log, current).end()) {
-                    published.remove(topic);
-                }
-            }
-        });
-        String input = "the disk's input " + DamagedLog.formatPositions(disk);
-        if (states != null && order == StateOrder.Order.UNKNOWN && published.isEmpty()) {
-            unorderedTasks.add(partition);
-            log.addStep(
-                    "note for task " + partition + " that " + input + " is not comparable with "
-                            + states.describeLoggedState(),
-                    () -> log.updateNotes(partition, Set.of(HaltNote.UNORDERED), Set.of()));
-            return false;
-        }
-        String newer = states != null && order == StateOrder.Order.EARLIER
-                ? states.describeLoggedState()
-                : published.isEmpty() ? null : "the consumer group's " + published;
-        if (newer != null) {
-            log.printLine("Task " + partition + ": skipped, because " + input + " is not ahead of " + newer
-                    + ". If no disk is, --repeat-results accepts the newest one");
-        }
-        return newer == null;
-    }
-
     /** Returns the notes that no longer apply after the commit of a state with {@code progress}. */
     private static Set<HaltNote> findResolvedNotes(
-            DamagedLog log, int partition, InputProgress progress, ResultPolicy policy) {
+            DamagedLog log, int partition, InputProgress progress, CopySelection selection) {
         Set<HaltNote> notes = EnumSet.noneOf(HaltNote.class);
         LostImports imports = LostImports.forTask(log, partition);
         if (imports != null && imports.coversNotedImports(progress)) {
             notes.add(HaltNote.IMPORT_ON_DISK);
         }
-        if (policy.mayRepeat()) {
+        if (selection.policy().mayRepeat() || selection.isLastResort()) {
             notes.add(HaltNote.UNORDERED);
         }
         return notes;

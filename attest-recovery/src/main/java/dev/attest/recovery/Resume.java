@@ -97,16 +97,7 @@ public final class Resume {
                     StateOrder.describeUnknownOrder(List.of(partition)));
         }
         if (last == null) {
-            log.addLoss(
-                    Loss.Kind.REPEATED_RESULTS,
-                    partition,
-                    policy.mayRepeat(),
-                    "tasks without a commit in the changelog start without state and read their input again. Reseed them first, or pass --repeat-results");
-            log.addLoss(
-                    Loss.Kind.INCOMPLETE_STATE,
-                    partition,
-                    policy.mayRepeat(),
-                    "its new state lacks the input and the imports that Kafka has deleted");
+            addLossOfState(log, partition, policy);
         } else if (FormerPositions.getProgress(log, partition, last).positions().values().stream()
                 .anyMatch(FormerPositions::isUndecided)) {
             log.addLoss(
@@ -115,6 +106,24 @@ public final class Resume {
                     policy.mayRepeat(),
                     "it has input positions of another or an unknown topic ID. Set them with 'attest recover move-input'"
                             + " and --offset or --keep-offsets, or pass --repeat-results to read those inputs from their start");
+            log.addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
+                    "if such an input was recreated, any unread records of the former topic are lost");
         }
+    }
+
+    static void addLossOfState(DamagedLog log, int partition, ResultPolicy policy) {
+        log.addLoss(
+                Loss.Kind.REPEATED_RESULTS,
+                partition,
+                policy.mayRepeat(),
+                "tasks without a commit that the changelog can rebuild start without state and read their input again. Reseed them first, or pass --repeat-results");
+        log.addLoss(
+                Loss.Kind.INCOMPLETE_STATE,
+                partition,
+                policy.mayRepeat(),
+                "its new state lacks the input and the imports that Kafka has deleted");
     }
 }

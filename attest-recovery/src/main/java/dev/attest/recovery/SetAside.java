@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.control.HaltNote;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.Evidence;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.TaskReport;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Moves copies that contradict the log out of a worker's way, so that it rebuilds them. Deletes nothing. */
@@ -34,6 +36,9 @@ public final class SetAside {
             if (!partitions.isEmpty() && !partitions.contains(partition)) {
                 continue;
             }
+            if (partition < log.getSource().getPartitionCount()) {
+                log.requireReadable(new TopicPartition(log.getTopics().getChangelog(), partition));
+            }
             Verdict verdict = CopyAudit.auditCopy(inspector, log.getSource(), partition, false);
             if (verdict.kind() != Verdict.Kind.HALT) {
                 continue;
@@ -51,7 +56,7 @@ public final class SetAside {
                 log.addStep(
                         "note that task " + partition + " needs the imports on this disk",
                         () -> log.updateRecovery(partition, state -> state.withLostImport(lostImport)));
-            } else if (mayRepeatResults || isReplaceable(log, partition)) {
+            } else if (mayRepeatResults || isReplaceable(log, partition) || isDamaged(inspector, partition)) {
                 Path copy = path.resolve(Integer.toString(partition));
                 Path target = targetDirectory.resolve(copy.getFileName());
                 log.addStep("move " + copy + " to " + target + ", because " + verdict.reason(), () -> {
@@ -74,6 +79,14 @@ public final class SetAside {
                             + " from this disk, with --skip-results if it is ahead of the results, or pass --repeat-results and import the rows again");
         }
         return isComplete;
+    }
+
+    /** No reseed can use such a copy. */
+    private static boolean isDamaged(TaskInspector inspector, int partition) {
+        TaskReport.Content content = inspector.inspectTask(partition).content();
+        return content == null
+                || !content.isComplete()
+                || inspector.verifyTaskContent(content.identity()).evidence().kind() == Evidence.Kind.DAMAGED;
     }
 
     private static @Nullable InputPosition findOnlyCopyOfImport(

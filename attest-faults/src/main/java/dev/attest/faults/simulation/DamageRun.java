@@ -221,8 +221,11 @@ final class DamageRun {
                 requireNoWrongResult();
                 return false;
             }
-            boolean isExact =
-                    areAllTasksRunning() && requireNoWrongResult().isEmpty() && history.getBufferedCount() == 0;
+            // A wrong result stays, so the period needs a comparison only at its ends.
+            boolean isInPeriod = nowMs >= exactSinceMs && nowMs - exactSinceMs < stablePeriodMs;
+            boolean isExact = areAllTasksRunning()
+                    && (isInPeriod || requireNoWrongResult().isEmpty())
+                    && history.getBufferedCount() == 0;
             exactSinceMs = isExact ? Math.min(exactSinceMs, nowMs) : Long.MAX_VALUE;
             if (isExact && nowMs - exactSinceMs >= stablePeriodMs) {
                 return true;

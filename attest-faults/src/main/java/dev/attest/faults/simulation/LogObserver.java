@@ -113,7 +113,7 @@ final class LogObserver implements SimulatedCluster.Listener {
                         continue;
                     }
                     // An operator's repair commits the record of a worker.
-                    if (history.isOperatorSession(commit.header().sessionId())) {
+                    if (history.isOperatorSession(tornShares.getAuthor(record.partition()))) {
                         operatorCommits
                                 .computeIfAbsent(record.partition(), key -> new ArrayList<>())
                                 .add(commit);

@@ -39,19 +39,44 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                 new ArrayList<>(machines.stream().map(Machine::getDisk).toList());
         Collections.shuffle(disks, new Random(environment.drawSeed()));
         tryCommandsOutOfOrder(disks);
-        for (int pass = 0; pass < 2; pass++) {
-            for (StateDisk disk : List.copyOf(disks)) {
-                runCommand("recover a disk", disk, recovery -> {
-                    if (recovery.recoverDisk(StateDisk.DIRECTORY)) {
-                        disks.remove(disk);
-                    }
-                });
-            }
-        }
+        recoverDisks(disks);
         if (isMirror) {
             IntStream.range(0, environment.scenario().taskCount()).forEach(this::setPositions);
         }
         runCommand("resume", StateDisk.createEmpty(0), Recovery::resumeTasks);
+    }
+
+    /** Accepts one plan at a time, and only after the command has run on every disk. */
+    private void recoverDisks(List<StateDisk> disks) {
+        Set<String> acceptedHashes = new HashSet<>();
+        for (int round = 0; round < MAX_ACCEPTANCE_COUNT && !disks.isEmpty(); round++) {
+            List<Plan> plans = new ArrayList<>();
+            for (StateDisk disk : List.copyOf(disks)) {
+                try {
+                    runUntilComplete("recover a disk", disk, acceptedHashes, recovery -> {
+                        if (recovery.recoverDisk(StateDisk.DIRECTORY)) {
+                            disks.remove(disk);
+                        }
+                    });
+                } catch (AcceptanceRequiredException e) {
+                    plans.add(e.getPlan());
+                } catch (RefusalException e) {
+                    if (round > 1) {
+                        throw e;
+                    }
+                }
+            }
+            if (round > 0 && !plans.isEmpty()) {
+                acceptedHashes.add(plans.get(0).computeHash());
+                acceptPlan(plans.get(0));
+            }
+        }
+    }
+
+    private void runUntilComplete(String name, StateDisk disk, Set<String> acceptedHashes, Consumer<Recovery> command) {
+        while (!runProcess(name, disk, acceptedHashes, command)) {
+            environment.recorder().note("command repeated", name);
+        }
     }
 
     /** Without an acceptance, each must be refused or harmless. */
@@ -80,13 +105,21 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
 
     /** The operator finds each offset from the task's last result. */
     private void setPositions(int task) {
-        for (String topic : environment.getTopics().inputs()) {
+        for (String topic : environment.getTopics().inputs().stream().sorted().toList()) {
             Map<String, Long> offsets = Map.of(topic, oracle.findProcessedEnd(new TopicPartition(topic, task)));
-            runCommand(
-                    "move-input",
-                    StateDisk.createEmpty(0),
-                    recovery -> recovery.apply(
-                            log -> MoveInput.movePositions(log, List.of(task), offsets, false, ResultPolicy.EXACT)));
+            try {
+                runCommand(
+                        "move-input",
+                        StateDisk.createEmpty(0),
+                        recovery -> recovery.apply(log -> {
+                            if (log.selectHalted(List.of()).contains(task)) {
+                                MoveInput.movePositions(log, List.of(task), offsets, false, ResultPolicy.EXACT);
+                            }
+                        }));
+            } catch (IllegalArgumentException e) {
+                // The task has no position in that topic.
+                environment.recorder().note("command refused", String.valueOf(e.getMessage()));
+            }
         }
     }
 

@@ -36,7 +36,19 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
     private record Route(int task, TopicPartition output) {}
 
-    private record Content(Route route, String text) {}
+    /** Equal results share one instance. */
+    private static final class Content {
+        final Route route;
+        final String text;
+
+        /** The inputs of all steps with this result, also of those that no task has continued. */
+        final List<ConsumerRecord<byte[], byte[]>> causes = new ArrayList<>(1);
+
+        Content(Route route, String text) {
+            this.route = route;
+            this.text = text;
+        }
+    }
 
     private final Scheduler scheduler;
     private final SimulatedCluster cluster;
@@ -55,8 +67,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     /** The imports that a commit has covered, so that the command has succeeded. */
     private final List<ConsumerRecord<byte[], byte[]>> confirmedImports = new ArrayList<>();
 
-    /** Has the results of all steps, also of those that no task has continued. */
-    private final Map<Content, List<ConsumerRecord<byte[], byte[]>>> causes = new HashMap<>();
+    private final Map<Route, Map<String, Content>> contentsByText = new HashMap<>();
+    private final Map<Step, List<Content>> stepContents = new HashMap<>();
 
     private boolean isRetainedInputExcused = true;
 
@@ -81,8 +93,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                     .forEach(confirmedImports::add);
             commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
             step.getResults()
-                    .forEach(result -> causes.computeIfAbsent(
-                                    getContent(committed.partition(), result), content -> new ArrayList<>())
+                    .forEach(result -> getContent(committed.partition(), result)
+                            .causes
                             .addAll(result.causes().stream()
                                     .map(this::getOriginal)
                                     .toList()));
@@ -180,10 +192,14 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                         differences.add(new Difference(true, "the state has " + describeRecord(input) + " twice"));
                     }
                 }
-                step.getResults().stream()
-                        .map(result -> getContent(task, result))
+                stepContents
+                        .computeIfAbsent(
+                                step,
+                                key -> step.getResults().stream()
+                                        .map(result -> getContent(task, result))
+                                        .toList())
                         .forEach(content -> expectedResults
-                                .computeIfAbsent(content.route(), route -> new ArrayList<>())
+                                .computeIfAbsent(content.route, route -> new ArrayList<>())
                                 .add(content));
             }
             Stream.concat(
@@ -204,7 +220,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                             topics.outputs().contains(partition.getName().topic()))
                     .flatMap(partition -> readers.readRecords(partition.getName()).stream())
                     .forEach(record -> actualResults
-                            .computeIfAbsent(getContent(record).route(), route -> new ArrayList<>())
+                            .computeIfAbsent(getContent(record).route, route -> new ArrayList<>())
                             .add(record));
             Set<Content> unstable = readers.getUnstableRecords().stream()
                     .filter(record -> topics.outputs().contains(record.topic()))
@@ -226,7 +242,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                     checkOrphan(record, content);
                 } else if (missingCounts.merge(content, -1, Integer::sum) < 0
                         && !isRepeatAccepted(
-                                content.route().task(), getCauses(content), writeTimesMs.getOrDefault(record, 0L))) {
+                                content.route.task(), content.causes, writeTimesMs.getOrDefault(record, 0L))) {
                     differences.add(new Difference(
                             true, "a result is repeated: " + describeRecord(record) + ", " + describeContent(content)));
                 }
@@ -234,14 +250,12 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             missingCounts.forEach((content, count) -> {
                 if (count > 0
                         && !unstable.contains(content)
-                        && !isAccepted(
-                                Deviation.Kind.LOST_RESULTS, content.route().task(), getCauses(content))
-                        && !isAccepted(
-                                Deviation.Kind.LOST_INPUT, content.route().task(), getCauses(content))) {
+                        && !isAccepted(Deviation.Kind.LOST_RESULTS, content.route.task(), content.causes)
+                        && !isAccepted(Deviation.Kind.LOST_INPUT, content.route.task(), content.causes)) {
                     differences.add(new Difference(
                             false,
                             "a result is " + (isStored(content) ? "aborted or unstable" : "missing") + " in "
-                                    + content.route().output() + ": " + describeContent(content)));
+                                    + content.route.output() + ": " + describeContent(content)));
                 }
             });
         }
@@ -249,7 +263,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         private boolean isStored(Content content) {
             return storedContents
                     .computeIfAbsent(
-                            content.route().output(),
+                            content.route.output(),
                             output -> cluster.getPartition(output).readUncommitted(0).stream()
                                     .map(ResultOracle.this::getContent)
                                     .collect(Collectors.toSet()))
@@ -258,8 +272,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
         /** Checks a readable result that the state does not imply. */
         private void checkOrphan(ConsumerRecord<byte[], byte[]> record, Content content) {
-            int task = content.route().task();
-            List<ConsumerRecord<byte[], byte[]>> inputs = getCauses(content);
+            int task = content.route.task();
+            List<ConsumerRecord<byte[], byte[]>> inputs = content.causes;
             long repeatTimeMs = inputs.stream()
                     .filter(steps::containsKey)
                     .map(steps::get)
@@ -316,10 +330,6 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         return commitTimesMs.getOrDefault(step, 0L);
     }
 
-    private List<ConsumerRecord<byte[], byte[]>> getCauses(Content content) {
-        return causes.getOrDefault(content, List.of());
-    }
-
     private ConsumerRecord<byte[], byte[]> getOriginal(ConsumerRecord<byte[], byte[]> input) {
         return originals.getOrDefault(input, input);
     }
@@ -327,21 +337,27 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     private Content getContent(ConsumerRecord<byte[], byte[]> output) {
         return contents.computeIfAbsent(
                 output,
-                record -> new Content(
+                record -> internContent(
                         new Route(workload.getSourcePartition(record), getPartition(record)),
                         workload.describeResult(record)));
     }
 
-    private static Content getContent(int task, Result result) {
-        return new Content(new Route(task, result.partition()), result.content());
+    private Content getContent(int task, Result result) {
+        return internContent(new Route(task, result.partition()), result.content());
+    }
+
+    private Content internContent(Route route, String text) {
+        return contentsByText
+                .computeIfAbsent(route, key -> new HashMap<>())
+                .computeIfAbsent(text, key -> new Content(route, text));
     }
 
     private String describeContent(Content content) {
         return "of "
-                + getCauses(content).stream()
+                + content.causes.stream()
                         .limit(3)
                         .map(ResultOracle::describeRecord)
-                        .toList() + ": " + content.text();
+                        .toList() + ": " + content.text;
     }
 
     private static TopicPartition getPartition(ConsumerRecord<byte[], byte[]> record) {
