@@ -22,7 +22,7 @@ The plan was to learn an edge at its first use, and to halt if its order is lost
 
 Rejected: rehearsing a record through all stages in one task, which calls user code with another task's keys; and refusing every factory without a lookup, which breaks many programs and still misses partial lookups.
 
-**Still open.** A use that first appears in a later call, or in a task that has seen no record of that stage, can halt after a result has been committed in the wrong order.
+**Replaced.** A use that first appeared in a later call could still halt after a result in the wrong order, so [every use must now be declared](declared-uses.md).
 
 ## What failed
 

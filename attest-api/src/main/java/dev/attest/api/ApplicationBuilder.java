@@ -96,7 +96,8 @@ public final class ApplicationBuilder {
 
     /**
      * Declares the stores and stages that the input, stage, timers or windows added last use without looking them up in their
-     * factory. With ordered stages, the use of any further one then halts the task.
+     * factory. With ordered stages, a call that uses any further one halts its task. Only a caller without this declaration may
+     * also write to the stages after its own.
      */
     public ApplicationBuilder uses(Resource... resources) {
         if (lastCallerUses == null) {

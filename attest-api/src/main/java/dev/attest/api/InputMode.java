@@ -11,7 +11,7 @@ public enum InputMode {
     UNMERGED,
     /**
      * Like {@link #UNMERGED}, but does not advance stream time. Use it for an input that only feeds a repartition stage,
-     * which it would otherwise make late.
+     * which it would otherwise make late. With ordered stages, it is timed by its timestamps if it shares a store or timers, or reads a table.
      */
     UNTIMED,
     /**

@@ -1,8 +1,9 @@
 package dev.attest.api;
 
 /**
- * One task's stores and outputs. Look them up once, when the processor or handler is created. Each lookup throws
- * {@link IllegalArgumentException} for a store or an output that the application does not declare.
+ * One task's stores and outputs. Look them up once, when the processor or handler is created; with ordered stages, any other
+ * lookup needs {@link ApplicationBuilder#uses}. Each lookup throws {@link IllegalArgumentException} for a store or an output that
+ * the application does not declare.
  */
 public interface TaskContext {
     /** Returns the input partition number that this task processes. */
@@ -10,7 +11,8 @@ public interface TaskContext {
 
     /**
      * Returns the largest timestamp among the task's input records so far, the current one included. It starts at 0 and
-     * ignores timestamps that are more than one hour ahead of the brokers' clock.
+     * ignores timestamps that are more than one hour ahead of the brokers' clock. With ordered stages, it is the time of the
+     * current call, which only the inputs of the caller's operator advance.
      */
     long getStreamTimeMs();
 

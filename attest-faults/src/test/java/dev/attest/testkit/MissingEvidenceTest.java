@@ -177,9 +177,10 @@ class MissingEvidenceTest {
     }
 
     private static Processor<String, String> scheduleTimerOfFirstRecord(TaskContext task) {
+        var timers = task.getTimers(TIMERS);
         return record -> {
             if (record.requireValue().equals("first")) {
-                task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 5 * MINUTE_MS);
+                timers.schedule("key", record.getTimestampMs() + 5 * MINUTE_MS);
             }
             task.getOutput(OUTPUT).emit("key", record.getValue());
         };
@@ -296,10 +297,12 @@ class MissingEvidenceTest {
                         task.getOutput(stage).emit(record.getKey(), record.getValue());
                     }
                 })
+                .uses(outliers, stage)
                 .addRepartition(
                         stage,
                         task -> record -> task.getWindowStore(windows)
                                 .update("key", record.getTimestampMs(), () -> 0L, count -> count + 1))
+                .uses(windows)
                 .addWindows(
                         windows,
                         task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()),

@@ -64,6 +64,7 @@ class StageOrderEdgeCaseTest {
                         InputMode.MERGED,
                         task -> record -> task.getOutput(output)
                                 .emit("key", task.getKeyValueStore(table).get("key")))
+                .uses(table)
                 .addInput(createTopic("later"), InputMode.MERGED, Processors.materialize(table)));
         cluster.createTopics(program.getTopics(), 2, 1 << 20);
         for (String topic : List.of("earlier", "events", "later")) {

@@ -15,6 +15,7 @@ public final class PositionLostException extends LogException {
     public record Divergence(InputPosition position, boolean isExact) {}
 
     private final transient @Nullable Divergence divergence;
+    private @Nullable String inputTopic;
 
     public PositionLostException(String message) {
         this(message, null);
@@ -23,6 +24,17 @@ public final class PositionLostException extends LogException {
     public PositionLostException(String message, @Nullable Divergence divergence) {
         super(message, null);
         this.divergence = divergence;
+    }
+
+    /** Names the task's input whose position is lost, and returns this exception. */
+    public PositionLostException setInputTopic(String topic) {
+        inputTopic = topic;
+        return this;
+    }
+
+    /** Returns null unless the position is that of a task's input. */
+    public @Nullable String getInputTopic() {
+        return inputTopic;
     }
 
     /** Returns null if the position is before the log start, has no known leader epoch, or is from another topic ID. */

@@ -444,6 +444,7 @@ class ExpiredTombstoneTest {
                         InputMode.MERGED,
                         task -> record -> task.getOutput(stage).emit(key, ""))
                 .addRepartition(stage, task -> record -> emitRows(task))
+                .uses(TABLE)
                 .build();
     }
 

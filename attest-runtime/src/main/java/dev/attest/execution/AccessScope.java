@@ -12,6 +12,11 @@ final class AccessScope {
     interface UseListener {
         /** {@code factoryNode} names the caller whose factory is running, if any. */
         void onUse(@Nullable String factoryNode, String usedNode);
+
+        /** Precedes a use of a handover or of the partition check. */
+        void onContextUse();
+
+        void onStreamTimeRead();
     }
 
     /** Not volatile: whichever value another thread reads, it is never that thread. */
@@ -86,6 +91,20 @@ final class AccessScope {
         checkAccess();
         if (useListener != null) {
             useListener.onUse(factoryNode, node);
+        }
+    }
+
+    /** Precedes a use of a handover or of the partition check by user code. */
+    void beginContextUse() {
+        if (useListener != null && isOwner(Thread.currentThread())) {
+            useListener.onContextUse();
+        }
+    }
+
+    /** Precedes a read of stream time by user code, which any thread may make. */
+    void beginStreamTimeRead() {
+        if (useListener != null && factoryNode == null && isOwner(Thread.currentThread())) {
+            useListener.onStreamTimeRead();
         }
     }
 

@@ -32,24 +32,9 @@ abstract class Caller {
         return false;
     }
 
-    /** Returns the head that this caller would have if it shared a store with another one. */
-    OrderKey getSharedHead() {
-        return head;
-    }
-
     /** Returns whether a further call is known to exist, and can run without a floor or a later record. */
     boolean hasBacklog() {
         return false;
-    }
-
-    /** Returns whether the head should wait for {@code peer}, with which it can turn out to share a store. */
-    boolean shouldFollow(Caller peer) {
-        return peer.getSharedHead().isBefore(getSharedHead());
-    }
-
-    /** Returns the time of a pending call that can reveal a shared store, or {@link LogicalTime#MAX}. Later calls wait for it. */
-    LogicalTime getProbeTime() {
-        return LogicalTime.MAX;
     }
 
     /** Returns the name in {@link EventTimeState}. */

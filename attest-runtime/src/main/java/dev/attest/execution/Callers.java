@@ -25,7 +25,6 @@ final class Callers {
 
     private final Map<String, NodeClock> clocks = new HashMap<>();
     private final EventTimeState committed;
-    private boolean isBound;
 
     Callers(
             Application application,
@@ -88,6 +87,13 @@ final class Callers {
                 node, absent -> new NodeClock(committed.lastKeys().getOrDefault(node, OrderKey.MIN)));
     }
 
+    Caller getCaller(String node) {
+        return all.stream()
+                .filter(caller -> caller.getNode().equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
     boolean isTable(Caller caller) {
         return tables.values().stream().anyMatch(inputs -> inputs.contains(caller));
     }
@@ -100,7 +106,7 @@ final class Callers {
                     .reduce(OrderKey.MIN, OrderKey::max);
             for (Caller caller : operator.callers) {
                 caller.getClock().followOperator(operator::getLastKey);
-                if (!isBound && !committed.lastKeys().containsKey(caller.getNode())) {
+                if (!committed.lastKeys().containsKey(caller.getNode())) {
                     caller.getClock().raiseKey(lastKey);
                 }
             }
@@ -110,7 +116,6 @@ final class Callers {
                 }
             }
         }
-        isBound = true;
     }
 
     Map<String, OrderKey> getLastKeys() {

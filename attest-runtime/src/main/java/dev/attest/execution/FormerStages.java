@@ -107,12 +107,7 @@ final class FormerStages {
         if (isComplete) {
             attributes.remove(EventTimeState.ATTRIBUTE_NAME);
         } else {
-            new EventTimeState(
-                            committed.lastKeys(),
-                            committed.sources(),
-                            stages,
-                            committed.learnedUses(),
-                            committed.highestTime())
+            new EventTimeState(committed.lastKeys(), committed.sources(), stages, committed.highestTime())
                     .saveAttribute(attributes);
         }
     }

@@ -24,9 +24,4 @@ final class HandlerCaller extends Caller {
         }
         return dueMs != Long.MAX_VALUE;
     }
-
-    @Override
-    LogicalTime getProbeTime() {
-        return getHead().time();
-    }
 }

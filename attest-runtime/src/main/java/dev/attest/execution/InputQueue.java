@@ -8,6 +8,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.log.InputGaps;
 import dev.attest.log.LogReader;
+import dev.attest.log.PositionLostException;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Stall;
@@ -29,7 +30,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private Cursor cursor;
     private HandoverState handover;
     private boolean hasHandoverChanged;
-    private Runnable handoverCheck = () -> {};
+    private AccessScope access = new AccessScope();
     private boolean retainsBatches;
     private @Nullable ReplayedResults replayedResults;
     private @Nullable PlannedReplay plannedReplay;
@@ -157,6 +158,7 @@ final class InputQueue implements Handover, AutoCloseable {
 
     @Override
     public boolean isReplayed(long offset) {
+        access.beginContextUse();
         return offset < handover.endOffset();
     }
 
@@ -197,14 +199,15 @@ final class InputQueue implements Handover, AutoCloseable {
         return getNextOffset() < Math.min(endOffset, handover.endOffset());
     }
 
-    /** {@code check} runs before the handover advances, and can throw to prevent that. */
-    void setHandoverCheck(Runnable check) {
-        handoverCheck = check;
+    /** Must precede the use of this queue as a {@link Handover}. */
+    void setAccess(AccessScope scope) {
+        access = scope;
     }
 
     private void advanceHandover(HandoverState update) {
+        access.beginContextUse();
         if (!handover.isFinal()) {
-            handoverCheck.run();
+            access.checkAccess();
         }
         HandoverState previous = handover;
         handover = previous.advanceTo(update);
@@ -249,6 +252,15 @@ final class InputQueue implements Handover, AutoCloseable {
         return !isWaitingForHandover();
     }
 
+    /** Polls a cursor of this input, and names the input if its position is lost. */
+    Cursor.@Nullable Batch pollCursor(Cursor inputCursor) {
+        try {
+            return inputCursor.poll();
+        } catch (PositionLostException e) {
+            throw e.setInputTopic(getPartition().topic());
+        }
+    }
+
     private boolean pollBatch() {
         // The array of a single large record might first have to be decompressed again.
         if (records.size() > 1 && !retainsBatches) {
@@ -257,7 +269,7 @@ final class InputQueue implements Handover, AutoCloseable {
         records = FetchedRecords.EMPTY;
         index = 0;
         batchStart = batchEnd;
-        Cursor.Batch batch = cursor.poll();
+        Cursor.Batch batch = pollCursor(cursor);
         if (batch != null) {
             records = batch.records();
             batchEnd = batch.next();

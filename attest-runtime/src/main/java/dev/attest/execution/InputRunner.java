@@ -176,20 +176,14 @@ final class InputRunner<K, V> {
         return !isPriorityDeclined;
     }
 
-    /** Calls the factory only for its store lookups. It can need state that exists only at the first record. */
+    /** Calls the factory only for its lookups. The processor that runs is created at its first record, and sees the state then. */
     void probeFactory() {
-        try {
-            var unused = getProcessor();
-        } catch (ProcessingException e) {
-            if (e.getCause() instanceof InterruptedStoreException) {
-                throw e;
-            }
-            LOGGER.debug("The factory of topic {} failed before its first record", topic, e);
-        }
+        var unused = getProcessor();
         processor = null;
     }
 
     private Processor<K, V> getProcessor() {
+        scope.getLateRecords().createHandlers();
         if (processor == null) {
             processor = scope.callFactory(
                     binding.factory(), "processor of topic " + topic, EventTimeState.nameTopic(topic));

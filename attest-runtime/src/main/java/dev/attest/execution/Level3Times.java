@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -82,24 +81,7 @@ final class Level3Times {
         }
         long highestMs = Math.max(getTimeMs(0), TaskTime.parsePendingTimeMs(progress));
         return new EventTimeState(
-                lastKeys,
-                Map.of(),
-                stages,
-                readLookups(),
-                createKey(highestMs, 0).time());
-    }
-
-    /** Returns the stores that each stage has looked up, and the timers and windows that each input has written. */
-    private Map<String, List<String>> readLookups() {
-        Stream<Map.Entry<String, String>> lookups = streamFields(DEPTHS_ATTRIBUTE, 4)
-                .flatMap(entry -> entry.stream().skip(3).map(store -> Map.entry(entry.get(0), store)));
-        Stream<Map.Entry<String, String>> writes = streamFields(TIMES_ATTRIBUTE, 2)
-                .flatMap(entry -> entry.stream().skip(3).map(topic -> Map.entry(topic, entry.get(0))));
-        return Stream.concat(lookups, writes)
-                .distinct()
-                .collect(Collectors.groupingBy(
-                        use -> EventTimeState.nameTopic(use.getKey()),
-                        Collectors.mapping(use -> EventTimeState.nameStore(use.getValue()), Collectors.toList())));
+                lastKeys, Map.of(), stages, createKey(highestMs, 0).time());
     }
 
     private int findDepth(InputRunner<?, ?> input) {

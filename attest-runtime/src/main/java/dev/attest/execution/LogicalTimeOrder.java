@@ -35,7 +35,7 @@ final class LogicalTimeOrder implements CallOrder {
     private final LogQueries queries;
     private final Clock clock;
     private final Callers callers;
-    private final UseTracker uses;
+    private final DeclaredUses uses;
     private final TaskProgress progress;
     private final StageSender sender;
     private final IdleFloors floors;
@@ -59,7 +59,7 @@ final class LogicalTimeOrder implements CallOrder {
         clock = context.clock();
         EventTimeState committed = Level3Times.loadState(parts);
         callers = new Callers(application, parts.inputs(), parts.scheduler(), committed, context);
-        uses = new UseTracker(parts, applicationId, callers, committed);
+        uses = new DeclaredUses(parts, applicationId, callers);
         progress = new TaskProgress(callers, committed, context.progress());
         sender = new StageSender(scope.getTransaction(), progress, application.eventTime(), context);
         floors = new IdleFloors(application, callers.sources, scope.getTime(), context);
@@ -112,10 +112,6 @@ final class LogicalTimeOrder implements CallOrder {
         if (!formerBuffer.isConverted()) {
             return parts.slices().runSlice(formerBuffer::convertEntries);
         }
-        if (uses.findGraph() == null) {
-            parts.inputs().forEach(InputRunner::probeFactory);
-            parts.scheduler().createHandlers();
-        }
         var unused = uses.requireGraph();
         progress.beginSlice(queries);
         Slices slices = parts.slices();
@@ -166,10 +162,7 @@ final class LogicalTimeOrder implements CallOrder {
     }
 
     private @Nullable Caller selectRunnable(Operator operator) {
-        // A pending handover holds the watermark back, and can need any further record.
-        boolean mayAwaitWatermark =
-                heldSources.isEmpty() || heldSources.stream().noneMatch(Caller::isAwaitingHandover);
-        Caller caller = operator.selectCaller(mayAwaitWatermark);
+        Caller caller = operator.selectCaller();
         if (caller == null || !caller.getHead().time().isBefore(progress.getStopTime())) {
             return null;
         }
@@ -180,7 +173,8 @@ final class LogicalTimeOrder implements CallOrder {
             }
             return null;
         }
-        return mayAwaitWatermark && operator.isThrottled() ? null : caller;
+        // A pending handover holds the watermark back, and can need any further record.
+        return operator.isThrottled() && heldSources.stream().noneMatch(Caller::isAwaitingHandover) ? null : caller;
     }
 
     /** Runs a record for which a priority input or a replay makes {@code gated} wait, ahead of its own time. */
@@ -334,7 +328,7 @@ final class LogicalTimeOrder implements CallOrder {
         LogicalTime highestTime = LogicalTime.max(
                 progress.getHighestTime(), queries.getWatermarks().getHighestTime());
         for (Operator operator : graph.listOperators()) {
-            Caller first = operator.selectCaller(/* waitsForProbes= */ true);
+            Caller first = operator.selectCaller();
             if (first != null && !highestTime.isBefore(first.getHead().time())) {
                 if (operator.getBlocker() != null) {
                     return operator.getBlocker();
@@ -373,7 +367,6 @@ final class LogicalTimeOrder implements CallOrder {
                         callers.sources.stream()
                                 .collect(Collectors.toMap(SourceCaller::getTopic, SourceCaller::getState)),
                         callers.stages.stream().collect(Collectors.toMap(StageCaller::getTopic, StageCaller::getState)),
-                        uses.getLearnedUses(),
                         report.highestTime())
                 .saveAttribute(attributes);
         RecordCounts.saveDelayedCount(progress.getDelayedCount(), attributes);

@@ -17,17 +17,15 @@ final class Operator {
     /** The sources of the tables that the callers read. */
     final List<Caller> tableInputs = new ArrayList<>();
 
-    /** For handlers that no input is known to schedule, all inputs. */
+    /** For handlers that no input schedules, all inputs. */
     final List<Caller> possibleSchedulers = new ArrayList<>();
-
-    /** The operators of sources that this one does not overtake, unless they wait for a watermark. */
-    final List<Operator> peers = new ArrayList<>();
-
-    /** The callers of other operators whose {@link Caller#getProbeTime} this one does not pass. */
-    final List<Caller> unprobedCallers = new ArrayList<>();
 
     /** The stages that the callers write to, or are assumed to. */
     final List<SendWindow> outputs = new ArrayList<>();
+
+    /** For the inputs of a table, the operator of the merged sources, whose backlog they do not overtake. */
+    @Nullable
+    Operator mergedSources;
 
     private OrderKey lastKey = OrderKey.MIN;
     private @Nullable Caller blocker;
@@ -42,7 +40,7 @@ final class Operator {
 
     /** Returns the available caller with the lowest head, or null. It may run unless there is a {@link #getBlocker}. */
     @Nullable
-    Caller selectCaller(boolean waitsForProbes) {
+    Caller selectCaller() {
         Caller first = null;
         for (int index = 0; index < callers.size(); index++) {
             Caller caller = callers.get(index);
@@ -50,7 +48,7 @@ final class Operator {
                 first = caller;
             }
         }
-        blocker = first == null ? null : findBlocker(first, waitsForProbes);
+        blocker = first == null ? null : findBlocker(first);
         return first;
     }
 
@@ -60,7 +58,7 @@ final class Operator {
         return blocker;
     }
 
-    private @Nullable Caller findBlocker(Caller first, boolean waitsForProbes) {
+    private @Nullable Caller findBlocker(Caller first) {
         Caller found = findLowerHead(callers, first.getHead());
         if (found == null && !tableInputs.isEmpty()) {
             found = findLowerHead(tableInputs, first.getCallKey());
@@ -70,32 +68,17 @@ final class Operator {
             found = findLowerHead(
                     possibleSchedulers, new OrderKey(first.getHead().time(), 0));
         }
-        for (int index = 0; found == null && index < peers.size(); index++) {
-            found = peers.get(index).findEarlierCaller(first);
-        }
-        return found == null && waitsForProbes ? findEarlierProbe(first) : found;
+        return found == null && mergedSources != null ? mergedSources.findEarlierBacklog(first.getHead()) : found;
     }
 
-    private @Nullable Caller findEarlierProbe(Caller caller) {
-        for (int index = 0; index < unprobedCallers.size(); index++) {
-            if (unprobedCallers
-                    .get(index)
-                    .getProbeTime()
-                    .isBefore(caller.getHead().time())) {
-                return unprobedCallers.get(index);
-            }
-        }
-        return null;
-    }
-
-    /** Returns a caller for which {@code other}, of a peer, should wait. That changes the time of no call. */
-    private @Nullable Caller findEarlierCaller(Caller other) {
+    /** Returns a source for which a row with {@code key} should wait. That changes the time of no call. */
+    private @Nullable Caller findEarlierBacklog(OrderKey key) {
         for (Caller caller : callers) {
-            // No caller counts that waits for a watermark, which the other one can hold back.
-            if (other.shouldFollow(caller)
+            // No caller counts that waits for a watermark, which the table can hold back.
+            if (caller.hasBacklog()
+                    && caller.getHead().isBefore(key)
                     && !caller.isAwaitingHandover()
-                    && !isThrottled()
-                    && findEarlierProbe(caller) == null) {
+                    && !isThrottled()) {
                 return caller;
             }
         }

@@ -4,7 +4,6 @@ import dev.attest.api.InputMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -72,16 +71,10 @@ final class OperatorGraph {
         }
     }
 
-    /**
-     * Ranks the stages so that each follows its writers. Only the declared graph may give the ranks: the tasks learn different
-     * edges, and opposite assumptions in two tasks would stop both watermarks.
-     */
-    Map<StageCaller, Integer> rankStages() {
+    /** Ranks the stages in the order of their addition, except that each follows its declared writers. */
+    private Map<StageCaller, Integer> rankStages() {
         List<Operator> sorted = new ArrayList<>();
-        // A stage without a known writer must have an unknown one, so it comes last.
-        stages.stream()
-                .sorted(Comparator.comparing(stage -> !hasKnownWriter(stage)))
-                .forEach(stage -> sortAfterWriters(getOperator(stage), sorted));
+        stages.forEach(stage -> sortAfterWriters(getOperator(stage), sorted));
         return stages.stream().collect(Collectors.toMap(stage -> stage, stage -> sorted.indexOf(getOperator(stage))));
     }
 
@@ -97,26 +90,20 @@ final class OperatorGraph {
         sorted.add(operator);
     }
 
-    /** Returns whether each operator writes only to feedback stages, and to those that are ranked after its own. */
-    boolean agreesWithRanks(Map<StageCaller, Integer> ranks) {
-        return operators.stream()
-                .allMatch(operator -> operator.outputs.stream()
-                        .map(SendWindow::getStage)
-                        .allMatch(stage -> stage.isFeedback() || precedesStage(operator, stage, ranks)));
-    }
-
     private static boolean precedesStage(Operator operator, StageCaller stage, Map<StageCaller, Integer> ranks) {
         return operator.listCallers(StageCaller.class).stream()
                 .allMatch(own -> ranks.getOrDefault(own, 0) < ranks.getOrDefault(stage, 0));
     }
 
     /** An assumed edge only delays its stage, and lets a caller that fails {@code isComplete} look the stage up in any call. */
-    void assumeWriters(Map<StageCaller, Integer> ranks, Predicate<Caller> isComplete) {
+    void assumeWriters(Predicate<Caller> isComplete) {
+        Map<StageCaller, Integer> ranks = rankStages();
         for (Operator operator : operators) {
             for (StageCaller stage : stages) {
                 if (precedesStage(operator, stage, ranks)
                         && !operator.writesTo(stage)
                         && !operator.callers.stream().allMatch(isComplete)) {
+                    operator.uses.add(stage.getNode());
                     operator.outputs.add(new SendWindow(stage));
                 }
             }
@@ -128,52 +115,9 @@ final class OperatorGraph {
                 .forEach(operator -> operator.outputs.forEach(output -> fedStages.add(output.getStage())));
     }
 
-    private boolean hasKnownWriter(StageCaller stage) {
-        return operators.stream().anyMatch(operator -> operator.uses.contains(stage.getNode()));
-    }
-
     /** Keeps the tables behind the backlogs of the merged sources, which a version without stages needs. It also saves versions. */
     private void holdTablesBehind(Operator mergedSources) {
-        callers.tables
-                .values()
-                .forEach(inputs -> getOperator(inputs.get(0)).peers.add(mergedSources));
-    }
-
-    /**
-     * Makes the operators wait for those with which they can turn out to share a store, so that its first use is not too late.
-     *
-     * @param looksUpPerCall tests whether a caller has declared nothing
-     * @param isUnprobed tests whether no call has shown its uses either
-     */
-    void addWaits(Predicate<Caller> looksUpPerCall, Predicate<Caller> isUnprobed) {
-        List<Operator> candidates = operators.stream()
-                .filter(operator -> !callers.isTable(operator.callers.get(0)))
-                .toList();
-        Predicate<Operator> hasOnlySources =
-                operator -> operator.listCallers(StageCaller.class).isEmpty() && operator.possibleSchedulers.isEmpty();
-        for (Operator operator : candidates) {
-            boolean hasStore = callers.storeNodes.stream()
-                    .anyMatch(store -> operator.uses.contains(store) && !callers.tables.containsKey(store));
-            for (Operator other : candidates) {
-                if (other.equals(operator)) {
-                    continue;
-                }
-                if (hasStore
-                        && hasOnlySources.test(operator)
-                        && hasOnlySources.test(other)
-                        && other.callers.stream().anyMatch(looksUpPerCall)) {
-                    operator.peers.add(other);
-                }
-                if (hasStore) {
-                    other.listCallers(StageCaller.class).stream()
-                            .filter(isUnprobed)
-                            .forEach(operator.unprobedCallers::add);
-                }
-                if (!other.possibleSchedulers.isEmpty()) {
-                    operator.unprobedCallers.addAll(other.callers);
-                }
-            }
-        }
+        callers.tables.values().forEach(inputs -> getOperator(inputs.get(0)).mergedSources = mergedSources);
     }
 
     List<Operator> listOperators() {

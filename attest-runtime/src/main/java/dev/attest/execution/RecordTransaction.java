@@ -44,9 +44,11 @@ final class RecordTransaction {
         return access;
     }
 
-    /** Returns {@code cause}, with which the current call fails even if user code catches it. */
+    /** Returns {@code cause}. The current call fails with the first such cause, even if user code catches or wraps it. */
     RuntimeException interruptCall(RuntimeException cause) {
-        callInterruption = cause;
+        if (callInterruption == null) {
+            callInterruption = cause;
+        }
         return cause;
     }
 
@@ -57,6 +59,11 @@ final class RecordTransaction {
         } catch (PendingAnswerException e) {
             throw interruptCall(e);
         }
+    }
+
+    /** Returns whether a call that may write is running. */
+    boolean isOpen() {
+        return isOpen;
     }
 
     void begin() {

@@ -116,6 +116,7 @@ final class Scheduler {
         for (int index = 0; index < schedules.size(); index++) {
             var unused = schedules.get(index).getAction();
         }
+        scope.getLateRecords().createHandlers();
     }
 
     /** Runs the earliest entry that is due at the task's stream time, and returns whether there was one. */
@@ -170,6 +171,7 @@ final class Scheduler {
     /** Runs the first entry of {@code schedule}. */
     void runFirst(Schedule schedule) {
         Action action = schedule.getAction();
+        scope.getLateRecords().createHandlers();
         byte[] queueKey = Objects.requireNonNull(schedule.queue.peekKey());
         long dueMs = TimePrefix.getTimeMs(queueKey);
         RecordTransaction transaction = scope.getTransaction();
@@ -256,13 +258,14 @@ final class Scheduler {
 
     private <K, V> Schedule prepareWindows(Application.WindowBinding<K, V> binding) {
         WindowSpec<K, V> spec = binding.spec();
+        var lateFactory = binding.lateFactory();
+        if (lateFactory != null) {
+            scope.getLateRecords()
+                    .addFactory(spec, () -> callFactory(lateFactory, "late-record handler of windows ", spec));
+        }
         return prepareHandler(spec, StoreLayout.getName(spec), -spec.grace().toMillis() - 1, () -> {
             TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(spec, scope.getLateRecords());
             WindowHandler<K, V> handler = callFactory(binding.factory(), "handler of windows ", spec);
-            if (binding.lateFactory() != null) {
-                scope.getLateRecords()
-                        .setHandler(spec, callFactory(binding.lateFactory(), "late-record handler of windows ", spec));
-            }
             return key -> windows.closeWindow(key, handler);
         });
     }

@@ -35,7 +35,6 @@ final class SendWindow {
 
     void addRecord(LogicalTime time, long byteCount, long budgetBytes) {
         sentCount++;
-        stage.recordSend(time);
         long chunkBytes = Math.max(MIN_CHUNK_RECORDS, budgetBytes / CHUNK_COUNT);
         remainingChunkBytes -= Math.min(byteCount, chunkBytes / MIN_CHUNK_RECORDS);
         if (remainingChunkBytes < 0) {

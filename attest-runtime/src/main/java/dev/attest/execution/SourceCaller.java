@@ -4,7 +4,6 @@ import dev.attest.api.InputMode;
 import dev.attest.api.TransientException;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
-import dev.attest.program.OrderKey;
 import dev.attest.runtime.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +16,19 @@ final class SourceCaller extends InputCaller {
     /** {@code floor} was computed before {@code endOffset} was requested, and applies from that offset on. */
     private record FloorRequest(LogicalTime floor, Request<Long> endOffset) {}
 
+    /** A smaller lead delays the successors of an outlier by too little to be worth a second call. */
+    private static final long MIN_TRIAL_LEAD_MS = 1_000;
+
     private final InputQueue queue;
+    private final boolean mayBeTried;
     private long maxTimestampMs;
     private long headTimestampMs;
     private LogicalTime floor;
     private @Nullable FloorRequest floorRequest;
     private boolean isTimedByEmission;
     private boolean isStopping;
+    private boolean isTrial;
+    private long failedTrialOffset = -1;
 
     SourceCaller(
             InputRunner<?, ?> input,
@@ -33,6 +38,7 @@ final class SourceCaller extends InputCaller {
             EventTimeState.@Nullable Source committed) {
         super(input, index, inputs, clock);
         queue = input.getQueue();
+        mayBeTried = input.getMode() == InputMode.UNTIMED && input.getBinding().findMaterializedStore() == null;
         maxTimestampMs = committed == null ? 0 : committed.maxTimestampMs();
         floor = committed == null ? LogicalTime.MIN : committed.floor();
     }
@@ -50,6 +56,12 @@ final class SourceCaller extends InputCaller {
         headTimestampMs = hasRecord && !isTimedByEmission && !isWaiting()
                 ? Math.max(maxTimestampMs, getRunner().getChecks().getUndisputedMergeTimeMs())
                 : maxTimestampMs;
+        isTrial = headTimestampMs - maxTimestampMs > MIN_TRIAL_LEAD_MS
+                && mayBeTried
+                && queue.getFirstOffset() != failedTrialOffset;
+        if (isTrial) {
+            headTimestampMs = maxTimestampMs;
+        }
         setHead(LogicalTime.max(LogicalTime.fromTimestamp(headTimestampMs), floor));
         return hasRecord;
     }
@@ -65,23 +77,21 @@ final class SourceCaller extends InputCaller {
     }
 
     @Override
-    OrderKey getSharedHead() {
-        return isTimedByEmission && !queue.isEmpty()
-                ? OrderKey.max(
-                        getHead(), new OrderKey(LogicalTime.fromTimestamp(queue.getFirstTimestampMs()), getIndex()))
-                : getHead();
-    }
-
-    @Override
     boolean hasBacklog() {
         return !isStopping && !queue.isCaughtUp();
     }
 
-    /** A timestamp that does not count must not raise the floor of an idle peer, and a table keeps versions for one. */
-    @Override
-    boolean shouldFollow(Caller peer) {
-        boolean awaitsFloor = !isTimedByEmission && getRunner().getBinding().findMaterializedStore() == null;
-        return (awaitsFloor || peer.hasBacklog()) && super.shouldFollow(peer);
+    /**
+     * Returns whether the head is an untimed record far ahead of its partition, which is first called at the partition's time.
+     * If that call uses no state, stage or time, the record's timestamp does not count ({@code journal/declared-uses.md}).
+     */
+    boolean isTrial() {
+        return isTrial;
+    }
+
+    /** Makes the next attempt of the head run at its own timestamp. */
+    void failTrial() {
+        failedTrialOffset = queue.getFirstOffset();
     }
 
     boolean isHandoverPending() {
@@ -115,7 +125,7 @@ final class SourceCaller extends InputCaller {
     }
 
     boolean isHeadDelayed() {
-        return !isTimedByEmission && isBelowFloor(headTimestampMs);
+        return !isTimedByEmission && !isTrial && isBelowFloor(headTimestampMs);
     }
 
     boolean isBelowFloor(long timestampMs) {

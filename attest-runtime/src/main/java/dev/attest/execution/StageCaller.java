@@ -13,8 +13,6 @@ final class StageCaller extends InputCaller {
     private final @Nullable Duration feedbackDelay;
     private LogicalTime watermark = LogicalTime.MIN;
     private LogicalTime promise;
-    private LogicalTime firstSentTime = LogicalTime.MAX;
-    private boolean isCalled;
 
     StageCaller(
             StageInput input,
@@ -45,20 +43,6 @@ final class StageCaller extends InputCaller {
     @Override
     void completeCall() {
         input.removeFirst();
-        isCalled = true;
-    }
-
-    @Override
-    LogicalTime getProbeTime() {
-        if (isCalled) {
-            return LogicalTime.MAX;
-        }
-        return LogicalTime.min(
-                input.getFirstTime(), firstSentTime.isBefore(watermark) ? LogicalTime.MAX : firstSentTime);
-    }
-
-    void recordSend(LogicalTime time) {
-        firstSentTime = LogicalTime.min(firstSentTime, time);
     }
 
     StageInput getInput() {

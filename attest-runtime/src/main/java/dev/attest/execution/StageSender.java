@@ -6,12 +6,16 @@ import dev.attest.program.LogicalTime;
 import dev.attest.program.OrderKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each record that the current call sends to an ordered stage its time, and accounts for it if the call succeeds. */
 final class StageSender extends RecordTransaction.Participant implements Destination.HeaderSource {
     private record Emission(SendWindow window, LogicalTime time, long byteCount) {}
+
+    /** A task sends one budget for each watermark, and its receivers spill what exceeds their memory. */
+    private static final long MIN_BUDGET_BYTES = 64 << 10;
 
     private final RecordTransaction transaction;
     private final ExecutionContext context;
@@ -49,11 +53,7 @@ final class StageSender extends RecordTransaction.Participant implements Destina
 
     @Override
     public Header createHeader(String topic, long timestampMs, long contentBytes) {
-        SendWindow window = operator.findOutput(topic);
-        if (window == null) {
-            // The use is undeclared, so the call will be discarded.
-            return StageHeader.encodeHeader(callKey.time(), context.partition(), callKey.callerIndex());
-        }
+        SendWindow window = Objects.requireNonNull(operator.findOutput(topic), "the use of the stage is checked first");
         LogicalTime callTime = untimedSource == null ? callKey.time() : admitTimestamp(untimedSource, timestampMs);
         LogicalTime time = window.getStage().addDelay(callTime);
         if (time.isBefore(window.getStage().getPromise())) {
@@ -89,7 +89,7 @@ final class StageSender extends RecordTransaction.Participant implements Destina
 
     @Override
     void applyWrites() {
-        long budgetBytes = progress.getBufferBytes() / 2;
+        long budgetBytes = Math.max(MIN_BUDGET_BYTES, progress.getBufferBytes() / 2);
         for (int index = 0; index < emissions.size(); index++) {
             Emission emission = emissions.get(index);
             emission.window().addRecord(emission.time(), emission.byteCount(), budgetBytes);

@@ -134,6 +134,7 @@ final class StatePartitionCheck implements PartitionCheck {
     @Override
     public OptionalInt findExpectedPartition(byte[] key, Predicate<byte[]> hasState) {
         scope.getAccess().checkAccess();
+        scope.getAccess().beginContextUse();
         if (isRoutingFixed()) {
             return OptionalInt.empty();
         }
@@ -176,6 +177,7 @@ final class StatePartitionCheck implements PartitionCheck {
     @Override
     public void addKey(byte[] key) {
         scope.getAccess().checkAccess();
+        scope.getAccess().beginContextUse();
         if (isRoutingFixed()) {
             return;
         }

@@ -149,9 +149,10 @@ final class TableGate implements AutoCloseable {
                 : "offset " + input.getQueue().getFirstOffset() + " of "
                         + input.getQueue().getPartition();
         throw new PositionLostException(
-                InputGaps.describeGap(tableInput.getQueue().getPartition())
-                        + "before its reload, and " + call + " is due before the table has all its rows again. "
-                        + TableFreshness.INCOMPLETE_ADVICE);
+                        InputGaps.describeGap(tableInput.getQueue().getPartition())
+                                + "before its reload, and " + call + " is due before the table has all its rows again. "
+                                + TableFreshness.INCOMPLETE_ADVICE)
+                .setInputTopic(tableInput.getTopic());
     }
 
     /** Returns whether {@code tableInput} never waits for a record of {@code input}. */

@@ -139,7 +139,7 @@ final class TableReload implements AutoCloseable {
             endOffsets[inputIndex++] = cursor.getEndOffset();
             close();
         } else {
-            Cursor.Batch batch = cursor.poll();
+            Cursor.Batch batch = input.getQueue().pollCursor(cursor);
             if (batch == null) {
                 return false;
             }

@@ -23,7 +23,6 @@ final class TaskProgress {
 
     private final Callers callers;
 
-    /** The graph of an application with a feedback stage never changes. */
     private final Map<String, Cycle> cycles = new HashMap<>();
 
     private LogicalTime highestTime;

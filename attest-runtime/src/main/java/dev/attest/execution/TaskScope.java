@@ -100,6 +100,7 @@ final class TaskScope implements TaskContext {
 
     @Override
     public long getStreamTimeMs() {
+        getAccess().beginStreamTimeRead();
         return time.getVisibleTimeMs();
     }
 
@@ -128,7 +129,7 @@ final class TaskScope implements TaskContext {
     }
 
     void addHandover(String topic, InputQueue handover) {
-        handover.setHandoverCheck(getAccess()::checkAccess);
+        handover.setAccess(getAccess());
         handover.setReplayedResults(new ReplayedResults(topic, context.progress(), transaction));
         if (handover.getExpectation() != null) {
             time.setReplayedInput(handover);

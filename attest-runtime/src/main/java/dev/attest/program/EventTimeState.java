@@ -3,7 +3,6 @@ package dev.attest.program;
 import dev.attest.store.InputProgress;
 import dev.attest.store.io.RecordCodec;
 import java.util.Base64;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,14 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param lastKeys by node, the key of the latest call of its operator
  * @param sources by topic
  * @param stages by topic
- * @param learnedUses by the node of a caller, the nodes that it has used without declaring them
  * @param highestTime see {@link TimeReport#highestTime}
  */
 public record EventTimeState(
         SortedMap<String, OrderKey> lastKeys,
         SortedMap<String, Source> sources,
         SortedMap<String, Stage> stages,
-        SortedMap<String, List<String>> learnedUses,
         LogicalTime highestTime) {
     public static final String ATTRIBUTE_NAME = "event-time";
 
@@ -35,14 +32,8 @@ public record EventTimeState(
             Map<String, OrderKey> lastKeys,
             Map<String, Source> sources,
             Map<String, Stage> stages,
-            Map<String, List<String>> learnedUses,
             LogicalTime highestTime) {
-        this(
-                new TreeMap<>(lastKeys),
-                new TreeMap<>(sources),
-                new TreeMap<>(stages),
-                new TreeMap<>(learnedUses),
-                highestTime);
+        this(new TreeMap<>(lastKeys), new TreeMap<>(sources), new TreeMap<>(stages), highestTime);
     }
 
     /** No later record of a source partition has a time below {@code maxTimestampMs} or {@code floor}. */

@@ -100,10 +100,7 @@ public final class SharedQueries {
 
             @Override
             public long getStageBufferBytes() {
-                return Math.max(
-                        1,
-                        stageBufferBytes
-                                / Math.max(1, mailbox.getReportingTasks().size()));
+                return Math.max(1, stageBufferBytes / Math.max(1, mailbox.countRunningTasks()));
             }
 
             @Override

@@ -198,7 +198,7 @@ public final class Task {
         } catch (LogDamageException e) {
             next = leavePhase(Fault.createLogDamage(e.getHaltCause(), e.getMessage()), host);
         } catch (PositionLostException e) {
-            boolean isConfirmed = lostPositions.confirmFinding(copy.getLastCommit());
+            boolean isConfirmed = lostPositions.confirmFinding(e.getInputTopic(), copy.getLastCommit());
             next = leavePhase(
                     isConfirmed ? Fault.createLogDamage(new HaltCause.Unspecified(), e.getMessage()) : null, host);
         } catch (LogException e) {

@@ -34,7 +34,7 @@ public final class TaskWatermarks implements Watermarks, AutoCloseable {
         this.claimOffset = claimOffset;
         this.requestEndOffset = requestEndOffset;
         this.wakeup = wakeup;
-        executionId = mailbox.createExecutionId();
+        executionId = mailbox.openExecution(task);
     }
 
     /** A message from before this task's claim can depend on promises that an operator has rewound since. */
@@ -122,6 +122,6 @@ public final class TaskWatermarks implements Watermarks, AutoCloseable {
     @Override
     public void close() {
         sealedReport = null;
-        mailbox.removeReport(task);
+        mailbox.closeExecution(task);
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,13 +17,16 @@ public final class WatermarkMailbox {
     private record Subscriber(TaskReport report, Runnable wakeup) {}
 
     private final Map<Integer, Subscriber> subscribers = new ConcurrentSkipListMap<>();
+    private final Set<Integer> runningTasks = ConcurrentHashMap.newKeySet();
     private final AtomicLong executionCount = new AtomicLong();
     private final AtomicBoolean haveReportsChanged = new AtomicBoolean();
     private volatile Runnable controlWakeup = () -> {};
     private volatile GlobalTime globalTime = GlobalTime.UNKNOWN;
     private volatile LogicalTime stopTime = LogicalTime.MAX;
 
-    long createExecutionId() {
+    /** Counts {@code task} as running until {@link #closeExecution}, and returns a new ID. */
+    long openExecution(int task) {
+        runningTasks.add(task);
         return executionCount.incrementAndGet();
     }
 
@@ -30,7 +34,7 @@ public final class WatermarkMailbox {
         controlWakeup = wakeup;
     }
 
-    /** Until {@link #removeReport}, each change of the global time or the stop time calls {@code wakeup}. */
+    /** Until {@link #closeExecution}, each change of the global time or the stop time calls {@code wakeup}. */
     void putReport(TaskReport report, Runnable wakeup) {
         if (subscribers.put(report.task(), new Subscriber(report, wakeup)) == null) {
             wakeup.run();
@@ -39,7 +43,8 @@ public final class WatermarkMailbox {
         controlWakeup.run();
     }
 
-    void removeReport(int task) {
+    void closeExecution(int task) {
+        runningTasks.remove(task);
         subscribers.remove(task);
     }
 
@@ -48,8 +53,12 @@ public final class WatermarkMailbox {
         return haveReportsChanged.getAndSet(false);
     }
 
+    public int countRunningTasks() {
+        return runningTasks.size();
+    }
+
     /** Returns a view of the running tasks that have a report. */
-    public Set<Integer> getReportingTasks() {
+    Set<Integer> getReportingTasks() {
         return subscribers.keySet();
     }
 

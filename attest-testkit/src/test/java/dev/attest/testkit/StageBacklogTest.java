@@ -93,10 +93,12 @@ class StageBacklogTest {
                     task.getKeyValueStore(sourceStore).put(record.requireValue(), "present");
                     task.getOutput(STAGE).emit(null, record.getValue());
                 })
+                .uses(sourceStore, STAGE)
                 .addRepartition(STAGE, task -> record -> {
                     task.getKeyValueStore(stageStore).put("session", "present");
                     task.getWindowedSet(SEEN).add("session", record.requireValue());
                 })
+                .uses(stageStore, SEEN)
                 .build();
         ApplicationProgram program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
         Deployment deployment = new Deployment(1, "input", STAGE.resolveName(TestDriver.APPLICATION_ID));
@@ -170,9 +172,9 @@ class StageBacklogTest {
                         ROWS,
                         InputMode.UNTIMED,
                         task -> record -> task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))
-                .addInput(INPUT, InputMode.UNTIMED, joinTable(OUTPUT))
-                .addInput(Fixtures.createTopic("last"), InputMode.UNTIMED, Processors.forward(OUTPUT))
                 .uses(TABLE)
+                .addInput(INPUT, InputMode.UNTIMED, joinTable(OUTPUT))
+                .addInput(Fixtures.createTopic("last"), InputMode.UNTIMED, joinTable(OUTPUT))
                 .addRepartition(STAGE, Processors.forward(OUTPUT))
                 .build());
 
@@ -182,7 +184,7 @@ class StageBacklogTest {
         driver.send(INPUT, "key", "second", 30_000);
         driver.send(Fixtures.createTopic("last"), "key", "last", 40_000);
 
-        assertThat(readValues(driver)).containsExactly("first old", "second new", "last");
+        assertThat(readValues(driver)).containsExactly("first old", "second new", "last new");
     }
 
     @ParameterizedTest
@@ -233,6 +235,7 @@ class StageBacklogTest {
                                 STAGE,
                                 task -> record ->
                                         task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))
+                        .uses(TABLE)
                         .addRepartition(SECOND_STAGE, joinTable(OUTPUT))
                         .build(),
                 3);
@@ -316,10 +319,7 @@ class StageBacklogTest {
                     var table = task.getKeyValueStore(TABLE);
                     return record -> table.put(record.requireKey(), record.getValue());
                 })
-                .addRepartition(SECOND_STAGE, task -> {
-                    var unused = task.getWindowStore(counts);
-                    return countRecords(counts).apply(task);
-                })
+                .addRepartition(SECOND_STAGE, countRecords(counts))
                 .addWindows(counts, task -> {
                     var table = task.getKeyValueStore(TABLE);
                     var output = task.getOutput(OUTPUT);
@@ -355,6 +355,7 @@ class StageBacklogTest {
                                                 : "null");
                     }
                 })
+                .uses(sessions)
                 .addRepartition(STAGE, Processors.forward(OUTPUT));
         Application extended = createVersion
                 .get()
@@ -421,6 +422,7 @@ class StageBacklogTest {
                         ROWS,
                         InputMode.MERGED,
                         task -> record -> task.getTimers(heartbeats).schedule("key", 15_000))
+                .uses(heartbeats)
                 .addTimers(
                         heartbeats,
                         task -> (key, timeMs) -> task.getOutput(STAGE).emit(key, "heartbeat"))
@@ -448,7 +450,6 @@ class StageBacklogTest {
                         }
                     };
                 })
-                .uses(TABLE, STAGE)
                 .addRepartition(STAGE, Processors.forward(OUTPUT))
                 .build());
 
@@ -571,6 +572,7 @@ class StageBacklogTest {
                         task.getOutput(OUTPUT).emit(null, "" + store.get("key"));
                     }
                 })
+                .uses(sessions)
                 .addRepartition(STAGE, Processors.forward(OUTPUT));
         ApplicationBuilder former = createVersion.apply(InputMode.MERGED, InputMode.MERGED);
         if (isWriterMerged) {
@@ -637,6 +639,7 @@ class StageBacklogTest {
                                 InputMode.UNTIMED,
                                 task -> record ->
                                         task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))
+                        .uses(TABLE)
                         .addInput(SECOND_STAGE, InputMode.UNTIMED, joinTable(OUTPUT))
                         .build(),
                 3);
@@ -663,6 +666,7 @@ class StageBacklogTest {
                         INPUT,
                         InputMode.MERGED,
                         task -> record -> task.getTimers(timers).schedule(record.requireKey(), 5_000))
+                .uses(timers)
                 .addTimers(
                         timers,
                         task -> (key, timeMs) ->
@@ -701,6 +705,7 @@ class StageBacklogTest {
                                 InputMode.MERGED,
                                 Processors.declareTable(task ->
                                         record -> task.getKeyValueStore(TABLE).put("key", record.getValue())))
+                        .uses(TABLE)
                         .addInput(INPUT, mode, task -> record -> {
                             if (record.requireValue().equals("timer")) {
                                 task.getTimers(timers).schedule("key", record.getTimestampMs() + 10_000);
@@ -709,15 +714,18 @@ class StageBacklogTest {
                             }
                             task.getOutput(STAGE).emit("key", "");
                         })
+                        .uses(timers, counts, STAGE)
                         .addRepartition(STAGE, task -> record -> {})
                         .addTimers(
                                 timers,
                                 task -> (key, timeMs) -> task.getOutput(OUTPUT)
                                         .emit(key, task.getKeyValueStore(TABLE).get(key)))
+                        .uses(TABLE)
                         .addWindows(
                                 counts,
                                 task -> (key, window, count) -> task.getOutput(OUTPUT)
                                         .emit(key, task.getKeyValueStore(TABLE).get(key)))
+                        .uses(TABLE)
                         .build(),
                 2);
 
@@ -752,8 +760,10 @@ class StageBacklogTest {
     }
 
     private static Function<TaskContext, Processor<String, String>> countRecords(WindowSpec<String, Long> windows) {
-        return task -> record -> task.getWindowStore(windows)
-                .update(record.requireKey(), record.getTimestampMs(), () -> 0L, count -> count + 1);
+        return task -> {
+            var store = task.getWindowStore(windows);
+            return record -> store.update(record.requireKey(), record.getTimestampMs(), () -> 0L, count -> count + 1);
+        };
     }
 
     private static ApplicationBuilder createBuilder() {
@@ -761,10 +771,11 @@ class StageBacklogTest {
     }
 
     private static Function<TaskContext, Processor<String, String>> joinTable(Topic<String, String> output) {
-        return task -> record -> task.getOutput(output)
-                .emit(
-                        record.getKey(),
-                        record.getValue() + " " + task.getKeyValueStore(TABLE).get(record.requireKey()));
+        return task -> {
+            var table = task.getKeyValueStore(TABLE);
+            return record -> task.getOutput(output)
+                    .emit(record.getKey(), record.getValue() + " " + table.get(record.requireKey()));
+        };
     }
 
     private static void sendRowsAndEvents(TestDriver driver, long eventDelayMs) {

@@ -66,7 +66,9 @@ class StageBufferTest {
         TestDriver driver = new TestDriver(createBuilder(InputMode.MERGED)
                 .addStore(COUNTS)
                 .addInput(first, InputMode.UNTIMED, StageBufferTest::emitCounts)
+                .uses(COUNTS, STAGE)
                 .addInput(second, InputMode.UNTIMED, StageBufferTest::emitCounts)
+                .uses(COUNTS, STAGE)
                 .build());
         driver.send(first, "key", "", 5);
         driver.send(second, "key", "", 5);

@@ -122,6 +122,7 @@ class StagePathChangeTest {
                 .addStore(UNPAID)
                 .addInput(INPUT, mode, Processors.forward(firstStage))
                 .addRepartition(STAGE, StagePathChangeTest::trackOrders)
+                .uses(UNPAID, REMINDERS)
                 .addTimers(REMINDERS, task -> (key, timeMs) -> {
                     if (task.getKeyValueStore(UNPAID).get(key) != null) {
                         task.getOutput(OUTPUT).emit(key, key + " reminder");

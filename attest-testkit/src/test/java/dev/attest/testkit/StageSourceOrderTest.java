@@ -45,8 +45,10 @@ class StageSourceOrderTest {
         UNDECLARED;
 
         Function<TaskContext, Processor<String, String>> createFactory() {
-            Function<TaskContext, Processor<String, String>> factory =
-                    task -> record -> task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue());
+            Function<TaskContext, Processor<String, String>> factory = task -> {
+                var table = task.getKeyValueStore(TABLE);
+                return record -> table.put(record.requireKey(), record.getValue());
+            };
             return switch (this) {
                 case MATERIALIZED -> Processors.materialize(TABLE);
                 case DECLARED -> Processors.declareTable(factory);
@@ -58,14 +60,16 @@ class StageSourceOrderTest {
     @ParameterizedTest
     @CsvSource({"MATERIALIZED,true", "MATERIALIZED,false", "DECLARED,true", "DECLARED,false"})
     void firstRecordAfterEachStartJoinsTheTable(TableKind kind, boolean isLookupInFactory) {
-        TestDriver driver = new TestDriver(createBuilder(kind)
-                .addInput(INPUT, InputMode.UNTIMED, task -> {
-                    var table = isLookupInFactory ? task.getKeyValueStore(TABLE) : null;
-                    return record -> task.getOutput(STAGE)
-                            .emit("key", (table == null ? task.getKeyValueStore(TABLE) : table).get("key"));
-                })
-                .addRepartition(STAGE, Processors.forward(OUTPUT))
-                .build());
+        ApplicationBuilder builder = createBuilder(kind).addInput(INPUT, InputMode.UNTIMED, task -> {
+            var table = isLookupInFactory ? task.getKeyValueStore(TABLE) : null;
+            return record -> task.getOutput(STAGE)
+                    .emit("key", (table == null ? task.getKeyValueStore(TABLE) : table).get("key"));
+        });
+        if (!isLookupInFactory) {
+            builder.uses(TABLE, STAGE);
+        }
+        TestDriver driver = new TestDriver(
+                builder.addRepartition(STAGE, Processors.forward(OUTPUT)).build());
         for (int run = 1; run <= 2; run++) {
             driver.crashAndRecover();
             driver.send(ROWS, "key", "row" + run, run * 10L);
@@ -78,7 +82,7 @@ class StageSourceOrderTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void prioritySourceJoinsADeclaredTable(boolean isLookupInFactory) {
-        TestDriver driver = new TestDriver(createBuilder(TableKind.DECLARED)
+        ApplicationBuilder builder = createBuilder(TableKind.DECLARED)
                 .addInput(Fixtures.createTopic("untimed"), InputMode.UNTIMED, Processors.forward(STAGE))
                 .addInput(INPUT, InputMode.PRIORITY, task -> {
                     var table = isLookupInFactory ? task.getKeyValueStore(TABLE) : null;
@@ -94,9 +98,12 @@ class StageSourceOrderTest {
                             return false;
                         }
                     };
-                })
-                .addRepartition(STAGE, Processors.forward(OUTPUT))
-                .build());
+                });
+        if (!isLookupInFactory) {
+            builder.uses(TABLE, STAGE);
+        }
+        TestDriver driver = new TestDriver(
+                builder.addRepartition(STAGE, Processors.forward(OUTPUT)).build());
         for (int run = 1; run <= 2; run++) {
             driver.crashAndRecover();
             driver.send(ROWS, "key", "row" + run, run * 10L);
@@ -161,6 +168,7 @@ class StageSourceOrderTest {
                         task.getOutput(STAGE).emit("key", "");
                     }
                 })
+                .uses(TIMERS, STAGE)
                 .addRepartition(STAGE, task -> record -> {})
                 .build();
     }
@@ -182,6 +190,7 @@ class StageSourceOrderTest {
                                                         .scan(null, null)
                                                         .toList()
                                                         .size()))
+                .uses(table, STAGE)
                 .addRepartition(STAGE, Processors.forward(OUTPUT))
                 .build());
         driver.send(ROWS, "key", "row", 1_000);
@@ -202,6 +211,7 @@ class StageSourceOrderTest {
                         InputMode.MERGED,
                         Processors.declareTable(
                                 task -> record -> task.getWindowedSet(keys).add("all", record.requireKey())))
+                .uses(keys)
                 .addInput(
                         INPUT,
                         InputMode.UNTIMED,
@@ -209,6 +219,7 @@ class StageSourceOrderTest {
                                 .emit(
                                         "key",
                                         String.valueOf(task.getWindowedSet(keys).contains("all", "key"))))
+                .uses(keys, STAGE)
                 .addRepartition(STAGE, Processors.forward(OUTPUT))
                 .build());
         driver.send(ROWS, "key", "", 10);
@@ -226,6 +237,7 @@ class StageSourceOrderTest {
                     task.getKeyValueStore(LATEST).put("key", "");
                     task.getOutput(STAGE).emit("key", "");
                 })
+                .uses(LATEST, STAGE)
                 .addRepartition(STAGE, StageSourceOrderTest::joinTable)
                 .build());
         for (int run = 0; run < 2; run++) {
@@ -310,8 +322,8 @@ class StageSourceOrderTest {
     }
 
     private static Processor<String, String> joinTable(TaskContext task) {
-        return record -> task.getOutput(OUTPUT)
-                .emit("key", String.valueOf(task.getKeyValueStore(TABLE).get("key")));
+        var table = task.getKeyValueStore(TABLE);
+        return record -> task.getOutput(OUTPUT).emit("key", String.valueOf(table.get("key")));
     }
 
     /** A numeric value reaches the stage through a timer of that time. The stage emits its stream time, which is 1 ms lower for a timer's record. */
@@ -323,6 +335,7 @@ class StageSourceOrderTest {
                         task.getTimers(TIMERS).schedule("key", Long.parseLong(record.requireValue()));
                     }
                 })
+                .uses(TIMERS, STAGE)
                 .addRepartition(
                         STAGE,
                         task -> record -> task.getOutput(OUTPUT).emit("key", Long.toString(task.getStreamTimeMs())))

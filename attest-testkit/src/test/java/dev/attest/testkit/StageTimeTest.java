@@ -124,6 +124,7 @@ class StageTimeTest {
                         second,
                         task -> record -> task.getWindowStore(WINDOWS)
                                 .update("all", record.getTimestampMs(), () -> 0L, count -> count + 1))
+                .uses(WINDOWS)
                 .addWindows(
                         WINDOWS,
                         task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()))
@@ -146,6 +147,7 @@ class StageTimeTest {
                             task.getWindowStore(WINDOWS)
                                     .update("all", record.getTimestampMs(), () -> 0L, count -> count + 1);
                         })
+                        .uses(SEEN, WINDOWS)
                         .addWindows(
                                 WINDOWS,
                                 task -> (key, window, count) -> task.getOutput(OUTPUT)
@@ -299,8 +301,8 @@ class StageTimeTest {
         assertThat(deployment
                         .readValues(STAGE.resolveName(TestDriver.APPLICATION_ID), receiver)
                         .size())
-                .as("records in the stage, with a budget of 4 to 16 MiB")
-                .isBetween(30, 170);
+                .as("records in the stage, with a budget of 4 MiB")
+                .isBetween(30, 50);
         transaction.abort();
         deployment.settle();
         assertThat(deployment.readValues("output", receiver)).hasSize(recordCount);
@@ -349,6 +351,7 @@ class StageTimeTest {
                                 .update("all", record.getTimestampMs(), () -> 0L, count -> count + 1);
                     }
                 })
+                .uses(SEEN, WINDOWS)
                 .addWindows(
                         WINDOWS,
                         task -> (key, window, count) -> task.getOutput(OUTPUT).emit(key, count.toString()));

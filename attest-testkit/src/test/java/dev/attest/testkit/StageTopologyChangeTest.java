@@ -63,6 +63,7 @@ class StageTopologyChangeTest {
 
     enum Lookup {
         IN_FACTORY,
+        /** Only the trackers declare their uses. */
         PER_CALL
     }
 
@@ -249,6 +250,13 @@ class StageTopologyChangeTest {
                     case "stage" -> builder.addRepartition(createStage(fields[1]), factory);
                     case "table" -> builder.addInput(source, InputMode.MERGED, Processors.declareTable(factory));
                     default -> builder.addInput(source, InputMode.valueOf(fields[0]), factory);
+                }
+                if (fields[2].equals("track") && scenario.lookup() == Lookup.PER_CALL) {
+                    builder.uses(
+                            createOrderSpec(fields[3]),
+                            createTimerSpec(fields[3]),
+                            createWindowSpec(fields[3]),
+                            target);
                 }
             }
             return builder.build();

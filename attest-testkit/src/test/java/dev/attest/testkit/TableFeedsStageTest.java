@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.Processor;
 import dev.attest.api.Processors;
@@ -15,7 +16,6 @@ import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.TransientException;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -77,23 +77,6 @@ class TableFeedsStageTest {
         assertThat(listResults()).containsExactly("row", "event");
     }
 
-    @Test
-    void factoryOfTheSourceCanRequireARow() {
-        deployment.deploy(
-                createApplication(task -> {
-                    String row =
-                            Objects.requireNonNull(task.getKeyValueStore(TABLE).get("key"));
-                    return record -> task.getOutput(STAGE).emit("key", "joined " + row);
-                }),
-                0);
-        sendRecord("rows", 0, "row", 1);
-        deployment.settle();
-        sendRecord("input", 0, "event", 2);
-        deployment.settle();
-
-        assertThat(listResults()).containsExactly("row", "joined row");
-    }
-
     private void processFirstRecords(int... partitions) {
         for (int partition : partitions) {
             sendRecord("input", partition, "first", 1);
@@ -108,17 +91,14 @@ class TableFeedsStageTest {
     }
 
     private Application createApplication(boolean isLookupInFactory) {
-        return createApplication(task -> {
+        Function<TaskContext, Processor<String, String>> sourceFactory = task -> {
             var table = isLookupInFactory ? task.getKeyValueStore(TABLE) : null;
             return record -> {
                 var unused = (table == null ? task.getKeyValueStore(TABLE) : table).get("key");
                 task.getOutput(STAGE).emit("key", record.getValue());
             };
-        });
-    }
-
-    private Application createApplication(Function<TaskContext, Processor<String, String>> sourceFactory) {
-        return Application.builder()
+        };
+        ApplicationBuilder builder = Application.builder()
                 .addOutput(OUTPUT)
                 .addStore(TABLE)
                 .addTimers(TimerSpec.of("timers", Serdes.String()), task -> (key, timeMs) -> {})
@@ -129,9 +109,12 @@ class TableFeedsStageTest {
                     task.getKeyValueStore(TABLE).put("key", record.getValue());
                     task.getOutput(STAGE).emit("key", record.getValue());
                 }))
-                .addInput(INPUT, InputMode.UNTIMED, sourceFactory)
-                .addRepartition(STAGE, Processors.forward(OUTPUT))
-                .build();
+                .uses(TABLE, STAGE)
+                .addInput(INPUT, InputMode.UNTIMED, sourceFactory);
+        if (!isLookupInFactory) {
+            builder.uses(TABLE, STAGE);
+        }
+        return builder.addRepartition(STAGE, Processors.forward(OUTPUT)).build();
     }
 
     private void sendRecord(String topic, int partition, String value, long timestampMs) {

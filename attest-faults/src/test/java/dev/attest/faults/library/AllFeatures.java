@@ -67,7 +67,9 @@ public final class AllFeatures {
                         EVENTS,
                         InputMode.MERGED,
                         Processors.deduplicate(SEEN, InputRecord::requireValue, AllFeatures::joinEvents))
+                .uses(USERS, BY_REGION)
                 .addRepartition(BY_REGION, AllFeatures::aggregateEvents)
+                .uses(COUNTS, RECENT, TIMERS, WINDOWS)
                 .addTimers(
                         TIMERS,
                         task -> (eventId, timeMs) -> task.getOutput(REPORTS).emit("timer", eventId.toString()))

@@ -45,7 +45,9 @@ class StageOrderLimitsTest {
         TestDriver driver = new TestDriver(createBuilder()
                 .addStore(counts)
                 .addInput(INPUT, InputMode.UNTIMED, emitCount)
+                .uses(counts, STAGE)
                 .addInput(SECOND_INPUT, InputMode.UNTIMED, emitCount)
+                .uses(counts, STAGE)
                 .build());
         driver.send(INPUT, "key", "", 20);
         driver.send(SECOND_INPUT, "key", "", 10);
@@ -64,6 +66,7 @@ class StageOrderLimitsTest {
                     task.getOutput(STAGE).emit("key", "input");
                     task.getTimers(timers).schedule("key", 20);
                 })
+                .uses(timers, STAGE)
                 .addTimers(
                         timers, task -> (key, timeMs) -> task.getOutput(STAGE).emit(key, "handler", 10, List.of()))
                 .build());
@@ -142,6 +145,7 @@ class StageOrderLimitsTest {
                                 InputMode.MERGED,
                                 task -> record ->
                                         task.getTimers(timers).schedule("key", Long.parseLong(record.requireValue())))
+                        .uses(timers)
                         .addTimers(
                                 timers,
                                 task -> (key, timeMs) -> task.getOutput(STAGE).emit(key, ""))
@@ -181,6 +185,7 @@ class StageOrderLimitsTest {
                                 STAGE,
                                 task -> record -> task.getWindowStore(inner)
                                         .update("all", record.getTimestampMs(), () -> 0L, count -> count + 1))
+                        .uses(inner)
                         .addWindows(
                                 inner,
                                 task -> (key, window, count) ->
@@ -193,6 +198,7 @@ class StageOrderLimitsTest {
                                                 record.getTimestampMs(),
                                                 () -> 0L,
                                                 sum -> sum + Long.parseLong(record.requireValue())))
+                        .uses(outer)
                         .addWindows(
                                 outer,
                                 task -> (key, window, sum) ->

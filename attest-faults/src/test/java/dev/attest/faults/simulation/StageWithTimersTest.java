@@ -17,7 +17,6 @@ import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
-import dev.attest.faults.KnownBug;
 import dev.attest.testkit.TestDriver;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +55,7 @@ class StageWithTimersTest {
                                 task.getOutput(OUTPUT).emit("key", "record");
                             }
                         })
+                        .uses(TIMERS)
                         .addTimers(
                                 TIMERS,
                                 task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"))
@@ -92,7 +92,9 @@ class StageWithTimersTest {
     @Test
     void stageThatSharesTimersWithItsSourceIsRefusedWithoutFeedback() {
         TestDriver driver = new TestDriver(createTimerSource()
+                .uses(TIMERS, STAGE)
                 .addRepartition(STAGE, StageWithTimersTest::cancelTimers)
+                .uses(TIMERS)
                 .build());
         driver.send(INPUT, "key", "cancel", 0);
         driver.send(INPUT, "key", "cancel", 60_000);
@@ -131,7 +133,6 @@ class StageWithTimersTest {
     }
 
     @Test
-    @KnownBug("results before the halt")
     void undeclaredUseInALaterCallHaltsBeforeAnyWrongResult() {
         TestDriver driver = new TestDriver(createTimerSource()
                 .addRepartition(STAGE, task -> record -> {
@@ -142,11 +143,8 @@ class StageWithTimersTest {
                 .build());
         LongStream.of(0, 7, 60_000).forEach(timeMs -> driver.send(INPUT, "key", "cancel", timeMs));
 
-        assertThatThrownBy(driver::processInput).hasMessageContaining("addFeedback");
-        assertThat(driver.readOutput(OUTPUT))
-                .map(InputRecord::getTimestampMs)
-                .as("results before the halt")
-                .doesNotContain(30_007L);
+        assertThatThrownBy(driver::processInput).hasMessageContainingAll("store timers", "uses()");
+        assertThat(driver.readOutput(OUTPUT)).as("results before the halt").isEmpty();
     }
 
     /** The source, which is added last, schedules a timer for each record, and forwards those with the value "cancel". */
@@ -224,6 +222,7 @@ class StageWithTimersTest {
                 .addInput(emptyInput, InputMode.MERGED, Processors.forward(ADDED_STAGE))
                 .addRepartition(
                         STAGE, task -> record -> task.getKeyValueStore(TABLE).put("key", record.getValue()))
+                .uses(TABLE)
                 .addRepartition(ADDED_STAGE, task -> {
                     var table = task.getKeyValueStore(TABLE);
                     return record -> task.getOutput(OUTPUT).emit("key", table.get("key"));
@@ -284,6 +283,7 @@ class StageWithTimersTest {
                             task.getKeyValueStore(TABLE).put("key", record.getValue());
                             task.getOutput(STAGE).emit("key", "row");
                         }))
+                        .uses(TABLE, STAGE)
                         .addInput(
                                 INPUT,
                                 InputMode.UNTIMED,
@@ -293,6 +293,7 @@ class StageWithTimersTest {
                                                 "joined "
                                                         + task.getKeyValueStore(TABLE)
                                                                 .get("key")))
+                        .uses(TABLE, STAGE)
                         .build(),
                 2);
         driver.sendToPartition(ROWS, 1, "key", "", 1);
@@ -324,10 +325,12 @@ class StageWithTimersTest {
                         InputMode.MERGED,
                         Processors.declareTable(
                                 task -> record -> task.getKeyValueStore(TABLE).put("key", record.getValue())))
+                .uses(TABLE)
                 .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
                     timerKeys.forEach(key -> task.getTimers(TIMERS).schedule(key, record.getTimestampMs() + 30_000));
                     task.getOutput(STAGE).emit("key", "");
                 })
+                .uses(TIMERS, STAGE)
                 .addRepartition(STAGE, task -> record -> {})
                 .addTimers(TIMERS, task -> (key, timeMs) -> {
                     if (!key.equals("ignored")) {
@@ -338,6 +341,7 @@ class StageWithTimersTest {
                                                 task.getKeyValueStore(TABLE).get(key)));
                     }
                 })
+                .uses(TABLE)
                 .build());
         driver.send(INPUT, "key", "", 1);
         driver.send(ROWS, "key", "row", 5_000);
@@ -360,6 +364,7 @@ class StageWithTimersTest {
                     }
                     task.getOutput(target).emit("key", record.getValue());
                 })
+                .uses(TIMERS, target)
                 .addTimers(
                         TIMERS, task -> (key, timeMs) -> task.getOutput(target).emit(key, "timer"));
     }
@@ -373,6 +378,7 @@ class StageWithTimersTest {
                         INPUT,
                         InputMode.MERGED,
                         task -> record -> task.getOutput(STAGE).emit("key", formatRows(task, table)))
+                .uses(table, STAGE)
                 .addRepartition(
                         STAGE,
                         task -> record -> task.getOutput(OUTPUT)
@@ -380,6 +386,7 @@ class StageWithTimersTest {
                                         record.getValue(),
                                         formatRows(task, table)
                                                 + task.getKeyValueStore(table).get("a")))
+                .uses(table)
                 .build());
         driver.send(ROWS, "a", "1", 10);
         driver.send(ROWS, "a\0", "1", 10);
@@ -410,6 +417,7 @@ class StageWithTimersTest {
                     task.getOutput(OUTPUT).emit("key", formatRows(task, TABLE));
                     task.getTimers(timers).schedule("key", record.getTimestampMs() + 1_500);
                 })
+                .uses(TABLE, timers)
                 .addTimers(
                         timers, task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, formatRows(task, TABLE)))
                 .build());
@@ -440,6 +448,7 @@ class StageWithTimersTest {
                     rows.put("key", rows.get("key") + record.getValue());
                     task.getOutput(OUTPUT).emit("key", rows.get("key"));
                 })
+                .uses(TABLE)
                 .build());
         driver.send(ROWS, "key", "1", 10);
         driver.send(INPUT, "key", "a", 11);
@@ -479,10 +488,12 @@ class StageWithTimersTest {
                                 local,
                                 task -> record ->
                                         task.getTimers(TIMERS).schedule("key", record.getTimestampMs() + 30_000))
+                        .uses(TIMERS)
                         .addRepartition(
                                 STAGE,
                                 task -> record ->
                                         task.getTimers(TIMERS).cancel("key", record.getTimestampMs() + 30_000))
+                        .uses(TIMERS)
                         .addTimers(
                                 TIMERS,
                                 task -> (key, timeMs) -> task.getOutput(OUTPUT).emit(key, "timer"))
@@ -537,6 +548,7 @@ class StageWithTimersTest {
                                 STAGE,
                                 task -> record -> task.getWindowStore(inner)
                                         .update("key", record.getTimestampMs(), () -> "", text -> "counted"))
+                        .uses(inner)
                         .addWindows(
                                 inner,
                                 task -> (key, window, text) ->
@@ -549,6 +561,7 @@ class StageWithTimersTest {
                                                 record.getTimestampMs(),
                                                 () -> "",
                                                 text -> record.requireValue()))
+                        .uses(outer)
                         .addWindows(
                                 outer,
                                 task -> (key, window, text) ->

@@ -35,7 +35,8 @@ class TornRepartitionTest extends LoadedFleetTestBase {
                 scheduler,
                 environment.scenario(),
                 new SimulatedCluster(scheduler),
-                new OrdersWorkload(scheduler),
+                // Ordered stages need level 4.
+                maxFeatureLevel.isAtLeast(FeatureLevel.LEVEL_4) ? new OrdersWorkload(scheduler) : new RelayWorkload(),
                 recorder);
         environment.cluster().createTopics(environment.getTopics(), PARTITION_COUNT, 1 << 20);
         history = new History(environment.workload(), PARTITION_COUNT);

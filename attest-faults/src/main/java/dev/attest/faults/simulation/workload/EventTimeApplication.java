@@ -79,6 +79,7 @@ final class EventTimeApplication {
         InputMode mode = topology == Topology.TIMED_SOURCE ? InputMode.MERGED : InputMode.UNTIMED;
         return builder.addInput(EVENTS, mode, Processors.forward(FIRST_STAGE))
                 .addRepartition(FIRST_STAGE, this::processEvents)
+                .uses(TABLE, TIMERS, visits, innerWindows, seenIds)
                 .build();
     }
 
@@ -90,6 +91,7 @@ final class EventTimeApplication {
                         task -> record -> taskKeys.forEach(
                                 key -> task.getOutput(FIRST_STAGE).emit(key, record.getValue())))
                 .addRepartition(FIRST_STAGE, this::processEvents)
+                .uses(TABLE, TIMERS, visits, innerWindows, seenIds, SECOND_STAGE)
                 .addRepartition(
                         SECOND_STAGE,
                         task -> record -> task.getWindowStore(outerWindows)
@@ -98,6 +100,7 @@ final class EventTimeApplication {
                                         record.getTimestampMs(),
                                         () -> 0L,
                                         sum -> sum + parseNumber(record.requireValue())))
+                .uses(outerWindows)
                 .addWindows(outerWindows, task -> (key, window, sum) -> emitResult(task, OUTER_KEY, sum));
     }
 

@@ -74,10 +74,12 @@ record OrdersApplication(
                 .addOutput(TRACE, Partitioning.SAME_AS_INPUT)
                 .setDeadLetterTopic(DEAD_LETTERS)
                 .addInput(ORDERS, InputMode.MERGED, task -> record -> trace(task, record, processOrder(task, record)))
+                .uses(PROFILE_TABLE, ITEMS, REMINDERS, visits, spending, seenOrders, SALES)
                 .addInput(PROFILES, InputMode.MERGED, task -> record -> {
                     task.getKeyValueStore(PROFILE_TABLE).put(record.requireKey(), record.getValue());
                     trace(task, record, "");
                 })
+                .uses(PROFILE_TABLE)
                 .addRepartition(SALES, task -> record -> {
                     long amount = Long.parseLong(record.requireValue()
                             .substring(record.requireValue().indexOf(',') + 1));
@@ -88,6 +90,7 @@ record OrdersApplication(
                             record.getKey() + "=" + record.getValue() + " at " + record.getTimestampMs() + ": "
                                     + revenue);
                 })
+                .uses(REVENUE)
                 .addTimers(REMINDERS, task -> (customer, timeMs) -> {
                     KeyValueStore<String, Long> items = task.getKeyValueStore(ITEMS);
                     Optional<String> first = items.scanPrefix(customer + "/")
