@@ -1,5 +1,7 @@
 package dev.attest.migration;
 
+import dev.attest.recovery.HaltCopies;
+import java.util.function.IntPredicate;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
@@ -32,13 +34,34 @@ final class ApplicationFence {
         if (!sharesOutput) {
             notes.add(HaltNote.OTHER_OUTPUT);
         }
-        fenceApplication(
-                cluster,
-                applicationId,
-                taskCount,
-                "the application has been replaced by a cut-over to " + successorId
-                        + ". Resume it only if that application has not taken over",
-                notes);
+        fenceApplication(cluster, applicationId, taskCount, describeReplacement(successorId), notes);
+        try (Log log = cluster.openWritingLog(applicationId)) {
+            appendHaltCopies(cluster, log, applicationId, successorId, task -> true, notes);
+        }
+    }
+
+    private static String describeReplacement(String successorId) {
+        return "the application has been replaced by a cut-over to " + successorId
+                + ". Resume it only if that application has not taken over";
+    }
+
+    /** Does nothing without a changelog. Requires that the selected tasks are fenced. */
+    static void appendHaltCopies(
+            Cluster cluster,
+            Log log,
+            String applicationId,
+            String successorId,
+            IntPredicate isSelected,
+            Set<HaltNote> notes) {
+        cluster.findTopic(Topics.createInternal(applicationId).getChangelog())
+                .ifPresent(changelog -> waitForAll(
+                        cluster,
+                        "an append to " + changelog.name(),
+                        IntStream.range(0, changelog.partitionCount())
+                                .filter(isSelected)
+                                .mapToObj(task ->
+                                        new ControlRecord.Halt(task, describeReplacement(successorId)).withNotes(notes))
+                                .map(halt -> HaltCopies.appendCopy(log, applicationId, halt))));
     }
 
     static void fenceForReset(Cluster cluster, String applicationId, int taskCount) {

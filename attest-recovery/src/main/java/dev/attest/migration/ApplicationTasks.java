@@ -1,5 +1,13 @@
 package dev.attest.migration;
 
+import dev.attest.runtime.Request;
+import dev.attest.runtime.BlockingScheduling;
+import org.apache.kafka.common.TopicPartition;
+import dev.attest.log.Topics;
+import dev.attest.store.InputPosition;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.ControlRecord;
+import java.util.ArrayList;
 import dev.attest.config.ConfigurationException;
 import dev.attest.log.Log;
 import dev.attest.payments.ImportLedger;
@@ -126,6 +134,40 @@ public final class ApplicationTasks implements AutoCloseable {
             });
             return Objects.requireNonNull(progress.get());
         });
+    }
+
+    /**
+     * Records on the control topic that the tasks have committed the session's records, so that a task halts if Kafka loses
+     * them with its last commits.
+     */
+    void confirmPositions() {
+        List<ControlRecord.ConfirmedPosition> confirmed = new ArrayList<>();
+        List<InputProgress> commits = readProgress();
+        for (int task = 0; task < commits.size(); task++) {
+            InputPosition position = commits.get(task).positions().get(importTopic.name());
+            if (position != null) {
+                confirmed.add(new ControlRecord.ConfirmedPosition(
+                        task, importTopic.name(), TopicView.toUuid(importTopic.id()), position));
+            }
+        }
+        TopicPartition control = Topics.createInternal(applicationId).getControl();
+        ControlWriter writer = new ControlWriter(getLog(), control);
+        BlockingScheduling scheduling = cluster.getScheduling();
+        List<Request<Long>> appends = confirmed.stream()
+                .map(record -> new Request<>("append to " + control, scheduling, () -> writer.append(record)))
+                .toList();
+        scheduling.waitUntil(
+                "an append to " + control, () -> appends.stream().filter(Request::poll).count() == appends.size());
+        // An owner that has followed an earlier loss has not read those records.
+        List<InputProgress> laterCommits = readLastProgress();
+        for (ControlRecord.ConfirmedPosition record : confirmed) {
+            InputPosition position =
+                    laterCommits.get(record.partition()).positions().get(record.topic());
+            if (position == null || position.offset() < record.position().offset()) {
+                throw new IllegalStateException("Kafka has lost the last commits of task " + record.partition()
+                        + ". Run 'attest recover', and then this command again");
+            }
+        }
     }
 
     /** Returns each task's current ledger. */

@@ -298,6 +298,7 @@ public final class Importer {
         session.sendProperties(receipts);
         session.waitForAllTasks();
         closeImports(otherImportIds);
+        tasks.confirmPositions();
     }
 
     private void clearReceipts() {

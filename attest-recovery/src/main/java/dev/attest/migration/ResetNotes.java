@@ -1,5 +1,7 @@
 package dev.attest.migration;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltNote;
 import dev.attest.log.Log;
@@ -21,16 +23,20 @@ record ResetNotes(Cluster cluster, Applications applications, String application
     /** Returns whether {@code id} is a predecessor. */
     private boolean annotateApplication(String id) {
         Set<String> successorIds = applications.listSuccessors(id);
-        if (successorIds.isEmpty()) {
+        // This record outlasts the predecessor's control topic.
+        boolean isRecorded =
+                applications.getHistory(applicationId).hasPredecessor(id).orElse(false);
+        if (successorIds.isEmpty() && !isRecorded) {
             return false;
         }
         ApplicationMetadata own = applications.getMetadata(applicationId);
-        ApplicationMetadata other = applications.getMetadata(id);
-        boolean sharesOutput = own.findOutputTopic().filter(other::usesTopic).isPresent();
+        Optional<ApplicationMetadata> other = applications.findMetadata(id);
         // An earlier reset can have deleted a record of the succession.
-        boolean isPredecessor = successorIds.contains(applicationId)
-                || (sharesOutput
-                        && own.streamInputTopics().anyMatch(other::usesTopic)
+        boolean isPredecessor = isRecorded
+                || successorIds.contains(applicationId)
+                || (other.filter(metadata -> own.findOutputTopic().filter(metadata::usesTopic).isPresent()
+                                        && own.streamInputTopics().anyMatch(metadata::usesTopic))
+                                .isPresent()
                         && !applications.listSuccessors(applicationId).contains(id));
         if (!isPredecessor) {
             return false;
@@ -44,13 +50,16 @@ record ResetNotes(Cluster cluster, Applications applications, String application
         if (!ImportAudit.listMissingFiles(ownFiles, otherFiles).isEmpty() || !revertedFiles.isEmpty()) {
             notes.add(HaltNote.IMPORTS_RESET);
         }
-        if (!notes.isEmpty()) {
+        notes.addAll(Set.of(HaltNote.DIVERGED, HaltNote.REPLACED));
+        List<ControlRecord.Halt> halts =
+                other.map(metadata -> listHalts(id, metadata, HaltNote.REPLACED)).orElse(List.of());
+        Set<Integer> haltedTasks =
+                halts.stream().map(ControlRecord.Halt::partition).collect(Collectors.toSet());
+        if (other.isEmpty() || !halts.isEmpty()) {
             try (Log log = cluster.openWritingLog(id)) {
-                ApplicationFence.appendHalts(
-                        cluster,
-                        log,
-                        id,
-                        listHalts(id, other, HaltNote.REPLACED).stream().map(halt -> halt.withNotes(notes)));
+                ApplicationFence.appendHaltCopies(
+                        cluster, log, id, applicationId, task -> other.isEmpty() || haltedTasks.contains(task), notes);
+                ApplicationFence.appendHalts(cluster, log, id, halts.stream().map(halt -> halt.withNotes(notes)));
             }
         }
         return true;

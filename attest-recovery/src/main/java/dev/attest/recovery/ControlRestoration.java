@@ -24,6 +24,14 @@ final class ControlRestoration {
         restoreDefinitions(log, lastCommits);
     }
 
+    /** Restores the level of the state at {@code commit} if the changelog, from which a repin restores it, was lost too. */
+    static void restoreFeatureLevel(DamagedLog log, int task, CommitHeader commit) {
+        ControlRecord.Halt halt = log.getControl().getTask(task).halt();
+        if (halt != null && halt.followsLostControlTopic()) {
+            restoreFeatureLevel(log, List.of(commit));
+        }
+    }
+
     /** The level must never decrease. A leader heartbeat of version 2 would outrank every later one of version 1. */
     private static void restoreFeatureLevel(DamagedLog log, List<CommitHeader> lastCommits) {
         int number = IntStream.concat(
@@ -33,6 +41,9 @@ final class ControlRestoration {
                                         leaderHeartbeat.value().payload()[0]))
                 .max()
                 .orElse(0);
+        if (number < log.getControl().getFeatureLevel().getNumber()) {
+            return;
+        }
         // The hold and the absent workers of older releases were lost, and a raised level cannot be lowered.
         // Below the minimum level, a starting worker looks for older ones itself.
         if (number >= FeatureLevel.MINIMUM.getNumber()

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.util.function.Supplier;
+import java.util.Objects;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.LostResults;
@@ -315,10 +317,13 @@ public final class DamagedLog implements AutoCloseable {
                 endOffset)));
     }
 
+    long fetchStableOffset(TopicPartition partition) {
+        return waitForResult(
+                "the last stable offset of " + partition, source.getLog().getStableOffset(partition));
+    }
+
     List<LostResults> findLostResults(int partition) {
-        TopicPartition changelog = new TopicPartition(topics.getChangelog(), partition);
-        long endOffset = waitForResult(
-                "the last stable offset of " + changelog, source.getLog().getStableOffset(changelog));
+        long endOffset = fetchStableOffset(new TopicPartition(topics.getChangelog(), partition));
         return auditHistory(
                 partition,
                 endOffset,
@@ -448,6 +453,19 @@ public final class DamagedLog implements AutoCloseable {
     /** Adds a step that appends {@code record} to the control topic. */
     void addAppend(String description, ControlRecord record) {
         addStep(description, () -> readBack(getControlWriter().append(record)));
+    }
+
+    /** Adds a step that halts a task. One that is already halted keeps its reason, and gets only the notes of {@code halt}. */
+    void addHalt(ControlRecord.Halt halt) {
+        int task = halt.partition();
+        Supplier<ControlRecord.Halt> merge = () -> Objects.requireNonNullElse(
+                        control.getTask(task).halt(), halt)
+                .withNotes(halt.recovery().notes());
+        if (!merge.get().equals(control.getTask(task).halt())) {
+            addStep(
+                    "halt task " + task + ": " + halt.reason(),
+                    () -> readBack(getControlWriter().append(merge.get())));
+        }
     }
 
     void addLoss(Loss loss, boolean isAccepted) {

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import java.util.stream.Stream;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
@@ -25,13 +26,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds results for input that the tasks' states lack, after the loss of the control topic. Its halts were the only record
- * of a successor that is reset, and a worker does not attribute that application's results to its task.
+ * Finds results for input that the tasks' states lack, after the loss of the control topic. That topic had the producer IDs
+ * by which a worker attributes results to lost commits, and a worker attributes no other application's results to its task.
  *
  * @param progressByTask the progress of each task's last commit
  */
 record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> progressByTask) {
-    /** If there is such a result, halts every task with a commit, so that the resume compares it with its results. */
+    /** If there is such a result, halts each task that {@linkplain #mayHaveLaterResults can have one}, so that the resume compares it with its results. */
     static void haltTasks(DamagedLog log) {
         ResultFormat format = log.getEnvironment().getResultFormat();
         Set<String> storeNames = ControlRestoration.streamCommittedStores(log)
@@ -42,24 +43,18 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
                         .map(CommitHeader::progress)
                         .orElse(InputProgress.INITIAL))
                 .toList();
-        if (format == null
-                || !format.storeNames().equals(storeNames)
-                || !new LaterResults(log, format, progressByTask).hasLaterResult()) {
+        if (format == null || !format.storeNames().equals(storeNames)) {
             return;
         }
-        String reason =
-                "the output has results for input that the changelog lacks. Reseed the task from each disk, then resume it";
-        for (int partition = 0; partition < progressByTask.size(); partition++) {
-            if (!progressByTask.get(partition).equals(InputProgress.INITIAL)) {
-                int task = partition;
-                log.addStep(
-                        "halt task " + task + ": " + reason,
-                        () -> log.readBack(log.getControlWriter()
-                                .append(Objects.requireNonNullElse(
-                                                log.getControl().getTask(task).halt(),
-                                                new ControlRecord.Halt(task, reason, new HaltCause.LostCommits()))
-                                        .withNotes(Set.of(HaltNote.DIVERGED)))));
-            }
+        LaterResults results = new LaterResults(log, format, progressByTask);
+        if (results.hasLaterResult()) {
+            IntStream.range(0, progressByTask.size())
+                    .filter(results::mayHaveLaterResults)
+                    .forEach(task -> log.addHalt(new ControlRecord.Halt(
+                                    task,
+                                    "the output has results for input that the changelog lacks",
+                                    new HaltCause.LostCommits())
+                            .withNotes(Set.of(HaltNote.DIVERGED))));
         }
     }
 
@@ -67,8 +62,39 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
         return progressByTask.stream()
                 .flatMap(progress -> OutputPartitionCounts.parseCounts(progress).keySet().stream())
                 .distinct()
-                .anyMatch(topic -> IntStream.range(0, log.getPartitionCount(topic))
-                        .anyMatch(partition -> endsWithLaterResult(new TopicPartition(topic, partition))));
+                .flatMap(topic -> IntStream.range(0, log.getPartitionCount(topic))
+                        .mapToObj(partition -> new TopicPartition(topic, partition)))
+                .flatMap(output -> findLastResult(output).stream())
+                .anyMatch(last -> last.task() < progressByTask.size() && isLaterResult(last.task(), last.summary()));
+    }
+
+    /**
+     * Returns false only if {@code task} has no commit, or its own output partition shows that no result follows its state.
+     * A position at the end of the input does not suffice, because the input can have lost its tail too.
+     */
+    private boolean mayHaveLaterResults(int task) {
+        InputProgress progress = progressByTask.get(task);
+        Map<String, Integer> outputCounts = OutputPartitionCounts.parseCounts(progress);
+        return !progress.equals(InputProgress.INITIAL)
+                && (outputCounts.isEmpty()
+                        || outputCounts.entrySet().stream()
+                                .anyMatch(output -> output.getValue() != progressByTask.size()
+                                        || log.getPartitionCount(output.getKey()) != progressByTask.size()
+                                        || mayEndAfterState(new TopicPartition(output.getKey(), task), progress)));
+    }
+
+    private boolean mayEndAfterState(TopicPartition output, InputProgress progress) {
+        int task = output.partition();
+        Optional<TaskResult> last = findLastResult(output);
+        return streamInputs(task)
+                .anyMatch(input -> last.map(result -> result.task() != task
+                                || result.summary().inputOffset() >= FormerPositions.getOffset(progress, input.topic()))
+                        .orElseGet(() -> InputProbe.getOffsets(log, output).start() > 0
+                                && SummaryReader.hasRecords(
+                                        log,
+                                        input,
+                                        FormerPositions.getOffset(progress, input.topic()),
+                                        log.fetchStableOffset(input))));
     }
 
     private record TaskResult(int task, RecordSummary summary) {}
@@ -77,12 +103,6 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
         int task = TaskResults.parseInputPartition(format, record);
         return Optional.ofNullable(TaskResults.parseResult(format, record, task))
                 .map(summary -> new TaskResult(task, summary));
-    }
-
-    private long fetchStableOffset(TopicPartition partition) {
-        return log.waitForResult(
-                "the last stable offset of " + partition,
-                log.getSource().getLog().getStableOffset(partition));
     }
 
     private Optional<TaskResult> findLastStableResult(TopicPartition output, long stableOffset) {
@@ -126,21 +146,23 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
         return Optional.ofNullable(last);
     }
 
-    private boolean endsWithLaterResult(TopicPartition output) {
-        long stableOffset = fetchStableOffset(output);
-        return findLastUnstableResult(output, stableOffset)
-                .or(() -> findLastStableResult(output, stableOffset))
-                .filter(last -> last.task() < progressByTask.size() && isLaterResult(last.task(), last.summary()))
-                .isPresent();
+    private Optional<TaskResult> findLastResult(TopicPartition output) {
+        long stableOffset = log.fetchStableOffset(output);
+        return findLastUnstableResult(output, stableOffset).or(() -> findLastStableResult(output, stableOffset));
+    }
+
+    /** Returns the inputs of {@code task} that have results. */
+    private Stream<TopicPartition> streamInputs(int task) {
+        String importTopic = format.auxiliaryInput().resolveName(log.getTopics().applicationId());
+        return progressByTask.get(task).positions().keySet().stream()
+                .filter(topic -> !topic.equals(importTopic) && task < log.getPartitionCount(topic))
+                .map(topic -> new TopicPartition(topic, task));
     }
 
     private boolean isLaterResult(int task, RecordSummary result) {
         InputProgress progress = progressByTask.get(task);
-        String importTopic = format.auxiliaryInput().resolveName(log.getTopics().applicationId());
         return !FormerResults.fromProgress(progress).isLastResult(result)
-                && progress.positions().keySet().stream()
-                        .filter(topic -> !topic.equals(importTopic) && task < log.getPartitionCount(topic))
-                        .anyMatch(topic -> isResultOfUnreadRecord(result, new TopicPartition(topic, task), progress));
+                && streamInputs(task).anyMatch(input -> isResultOfUnreadRecord(result, input, progress));
     }
 
     /** The results before a final handover are the other system's. */
@@ -149,7 +171,7 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
         long offset = result.inputOffset();
         return handover.isFinal()
                 && offset >= Math.max(handover.endOffset(), FormerPositions.getOffset(progress, input.topic()))
-                && offset < fetchStableOffset(input)
+                && offset < log.fetchStableOffset(input)
                 && new SummaryReader(log, input, record -> TaskResults.parseInput(format, record))
                         .readRecords(offset, offset + 1, 1).stream()
                                 .anyMatch(record -> result.isResultOf(record, /* comparesTimestamps= */ false));

@@ -299,6 +299,7 @@ final class OperatorSession implements AutoCloseable {
             session.end("the transaction failed");
             throw e;
         }
+        HaltCopies.renewCopy(log, changelog.partition());
     }
 
     private <T> T waitForWriter(CompletableFuture<T> result) {

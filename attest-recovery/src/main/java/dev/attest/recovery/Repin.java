@@ -81,6 +81,7 @@ public final class Repin {
             ControlRestoration.fenceAllSessions(log);
             ControlRestoration.restoreRecords(
                     log, listLastCommits(log).stream().flatMap(Optional::stream).toList());
+            HaltCopies.restoreHalts(log);
         }
         log.setNextAction(Repin::haltChangedTasks);
     }

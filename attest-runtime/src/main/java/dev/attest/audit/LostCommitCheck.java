@@ -157,6 +157,11 @@ public final class LostCommitCheck {
         }
     }
 
+    /** Adds other evidence, which {@link #pollSearches} waits for. */
+    public void addSearch(CompletableFuture<Optional<LogDamageException>> search) {
+        searches.add(search);
+    }
+
     /** Starts a {@link SharedOrphanSearch}. Requires that the task's sessions are fenced. */
     public void startSharedSearch(TaskHistory history, SharedOrphanSearch.Scope scope) {
         searches.add(SharedOrphanSearch.findOrphan(history, scope)

@@ -71,6 +71,7 @@ public final class ControlCodec {
     private static final int PENDING_DEAD_LETTER = 44;
     private static final int COMMIT_SUPPLEMENT = 50;
     private static final int TASK_PRODUCERS = 58;
+    private static final int CONFIRMED_POSITION = 60;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -88,6 +89,9 @@ public final class ControlCodec {
 
     private static final TaggedFields.Tag HALT_DETAILS = TaggedFields.Tag.createOptional(1);
     private static final RecordCodec<HaltDetails> HALT_CODEC = new RecordCodec<>(HaltDetails.class);
+
+    private static final RecordCodec<ControlRecord.ConfirmedPosition> POSITION_CODEC =
+            new RecordCodec<>(ControlRecord.ConfirmedPosition.class);
 
     private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
 
@@ -126,6 +130,8 @@ public final class ControlCodec {
             key = "supplement/" + supplement.partition();
         } else if (record instanceof TaskProducers producers) {
             key = "producers/" + producers.partition();
+        } else if (record instanceof ControlRecord.ConfirmedPosition confirmed) {
+            key = "confirmed/" + confirmed.partition();
         } else if (record instanceof ControlRecord.Baseline baseline) {
             key = "baseline/" + baseline.partition() + "/" + baseline.generation();
         } else if (record instanceof ControlRecord.SharedOutput output) {
@@ -212,6 +218,8 @@ public final class ControlCodec {
                     .writeList(
                             supplement.attributes().entrySet(),
                             entry -> writer.writeString(entry.getKey()).writeString(entry.getValue()));
+        } else if (record instanceof ControlRecord.ConfirmedPosition confirmed) {
+            writer.writeLong(CONFIRMED_POSITION).writeBytes(POSITION_CODEC.encode(confirmed));
         } else if (record instanceof ControlRecord.Baseline baseline) {
             writer.writeLong(BASELINE)
                     .writeLong(baseline.partition())
@@ -305,6 +313,7 @@ public final class ControlCodec {
         int type = reader.readCount();
         if (type >= FIRST_OPTIONAL_TYPE
                 && type != BASELINE
+                && type != CONFIRMED_POSITION
                 && type != COMMIT_SUPPLEMENT
                 && type != TASK_PRODUCERS
                 && type != SHARED_OUTPUT
@@ -349,6 +358,7 @@ public final class ControlCodec {
                         readMap(reader, name -> reader.readString()));
             case TASK_PRODUCERS ->
                 new TaskProducers(reader.readCount(), reader.readUuid(), reader.readList(reader::readLong));
+            case CONFIRMED_POSITION -> POSITION_CODEC.decode(reader.readBytes());
             case SHARED_OUTPUT -> new ControlRecord.SharedOutput(reader.readUuid());
             case BASELINE ->
                 new ControlRecord.Baseline(

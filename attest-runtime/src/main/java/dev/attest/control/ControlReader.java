@@ -251,6 +251,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public ControlRecord.@Nullable ConfirmedPosition findConfirmedPosition(int partition) {
+        return visible.findConfirmedPosition(partition);
+    }
+
+    @Override
     public List<Long> getProducerIds(int partition, UUID changelogId) {
         return visible.getProducerIds(partition, changelogId);
     }

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.store.InputPosition;
 import dev.attest.api.Partitioner;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
@@ -60,6 +61,11 @@ public sealed interface ControlRecord {
         public boolean hasNote(HaltNote note) {
             return recovery.notes().contains(note)
                     || (note == HaltNote.DIVERGED && cause instanceof HaltCause.LostCommits);
+        }
+
+        /** Returns whether the control topic was lost before this halt, and with it the feature level and any hold. */
+        public boolean followsLostControlTopic() {
+            return recovery.formerTopicIds().filter(SortedMap::isEmpty).isPresent();
         }
 
         public Halt withNotes(Collection<HaltNote> added) {
@@ -191,6 +197,14 @@ public sealed interface ControlRecord {
      * @param changelogId the changelog's topic ID. A mirror has another one, and assigns these IDs to other producers
      */
     record TaskProducers(int partition, UUID changelogId, List<Long> producerIds) implements ControlRecord {}
+
+    /** The position in {@code topic} that a command has reported as committed by the task. It outlasts a loss of both their tails. */
+    record ConfirmedPosition(int partition, String topic, UUID topicId, InputPosition position)
+            implements ControlRecord {
+        public TopicPartition getInput() {
+            return new TopicPartition(topic, partition);
+        }
+    }
 
     /** The topic IDs and the tables' attributes of a confirmed commit of format version 1, which cannot hold them. */
     record CommitSupplement(int partition, SortedMap<String, UUID> topicIds, SortedMap<String, String> attributes)

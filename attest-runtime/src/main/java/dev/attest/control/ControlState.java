@@ -44,6 +44,7 @@ public final class ControlState implements ControlView {
     private final Map<Integer, ControlRecord.PendingDeadLetter> pendingDeadLetters = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.CommitSupplement> supplements = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.TaskProducers> taskProducers = new ConcurrentHashMap<>();
+    private final Map<Integer, ControlRecord.ConfirmedPosition> confirmedPositions = new ConcurrentHashMap<>();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -204,6 +205,8 @@ public final class ControlState implements ControlView {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.CommitSupplement supplement) {
             supplements.compute(supplement.partition(), (partition, previous) -> isLive ? supplement : null);
+        } else if (record instanceof ControlRecord.ConfirmedPosition confirmed) {
+            confirmedPositions.compute(confirmed.partition(), (partition, previous) -> isLive ? confirmed : null);
         } else if (record instanceof ControlRecord.TaskProducers producers) {
             taskProducers.compute(producers.partition(), (partition, previous) -> isLive ? producers : null);
         } else if (record instanceof ControlRecord.Member member) {
@@ -262,6 +265,11 @@ public final class ControlState implements ControlView {
     @Override
     public ControlRecord.@Nullable CommitSupplement findCommitSupplement(int partition) {
         return supplements.get(partition);
+    }
+
+    @Override
+    public ControlRecord.@Nullable ConfirmedPosition findConfirmedPosition(int partition) {
+        return confirmedPositions.get(partition);
     }
 
     @Override

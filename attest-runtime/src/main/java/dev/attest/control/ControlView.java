@@ -65,6 +65,10 @@ public interface ControlView {
         return null;
     }
 
+    default ControlRecord.@Nullable ConfirmedPosition findConfirmedPosition(int partition) {
+        return null;
+    }
+
     /** Returns the IDs of the task's {@link ControlRecord.TaskProducers} if it names {@code changelogId}. */
     default List<Long> getProducerIds(int partition, UUID changelogId) {
         return List.of();

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.stream.IntStream;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
@@ -102,10 +103,22 @@ public final class UpgradeCoordinator {
                 .filter(member -> member.maxLevel() >= FeatureLevel.MINIMUM.getNumber() || !isAbsentFor(member, 0))
                 .mapToInt(Member::maxLevel)
                 .reduce(FeatureLevel.LATEST.getNumber(), Math::min);
-        if (supported > control.getFeatureLevel().getNumber() && !control.isLevelHeld()) {
+        if (supported > control.getFeatureLevel().getNumber() && !control.isLevelHeld() && !mayHaveLostHold()) {
             LOGGER.info("Raising the feature level to {}, which all workers support", supported);
             reconciler.append(new ControlRecord.Level(FeatureLevel.fromNumber(supported)));
         }
+    }
+
+    /** The recovery of such a task restores the hold from its state. */
+    private boolean mayHaveLostHold() {
+        int taskCount = control.getIdentities().stream()
+                .flatMap(identity -> identity.topics().values().stream())
+                .mapToInt(ControlRecord.PinnedTopic::partitionCount)
+                .max()
+                .orElse(0);
+        return IntStream.range(0, taskCount)
+                .mapToObj(task -> control.getTask(task).halt())
+                .anyMatch(halt -> halt != null && halt.followsLostControlTopic());
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.attest.protocol;
 
+import dev.attest.audit.ConfirmedPositionCheck;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.LostCommitCheck;
@@ -348,6 +349,11 @@ public final class EvidenceVerification {
                 last,
                 follower.getOutputOffsets(),
                 ownership.control().getBaseline(changelog.partition().partition()));
+        started.addSearch(ConfirmedPositionCheck.findLoss(
+                reader,
+                ownership.control().findConfirmedPosition(changelog.partition().partition()),
+                last == null ? InputProgress.INITIAL : last.header().progress(),
+                monitor.getDescription()));
         getAudit().startSearches(started, startChecks(barrier).history(), outputEnds);
         return started;
     }
