@@ -3,7 +3,6 @@ package dev.attest.faults.library;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
@@ -178,24 +177,36 @@ class RestoreSuccessionIT {
         }
     }
 
-    @Test
-    @KnownBug("total with the import of the reset successor")
-    void importOfAResetSuccessorIsNoticedAfterALostControlTopic() throws IOException {
-        try (var source = createApplication("unnoted", "unnoted");
-                var target = createApplication("unnoted.next", "unnoted")) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importOfAResetSuccessorIsNoticedAfterALostControlTopic(boolean isLostBeforeReset) throws IOException {
+        String id = "unnoted-" + isLostBeforeReset;
+        try (var source = createApplication(id, id);
+                var target = createApplication(id + ".next", id)) {
             ExportedState backup = exportFirstPayment(source);
-            importBackup(target, backup, "--output=unnoted-output");
+            importBackup(target, backup, "--output=" + id + "-output");
             target.cutOver(backup).requireExitCode(0);
             target.importTotals("m,EUR,5000,5").requireExitCode(0);
-            resetApplication(target);
-            recreateControlTopic(source);
-            source.runRecover("resume");
-            source.startWorker();
-            source.sendPayment(0, "m", "b", 10);
+            if (isLostBeforeReset) {
+                ClusterAdmin.getResult(cluster.getAdmin()
+                        .deleteTopics(List.of(id + "-control"))
+                        .all());
+                resetApplication(target);
+                ClusterAdmin.createTopic(cluster.getAdmin(), id + "-control", 1, Map.of("cleanup.policy", "compact"));
+                source.runRecover("repin");
+            } else {
+                resetApplication(target);
+                recreateControlTopic(source);
+            }
 
-            assertThat(source.readResults(2).get(1))
-                    .as("total with the import of the reset successor")
-                    .contains("\"total_minor\":5110,");
+            assertThat(source.getJob().runCommand("recover", "resume").requireExitCode(1))
+                    .contains("import the rows again");
+            source.runRecover("resume", "--repeat-results");
+            assertThat(recreateControlTopic(source)).doesNotContain("halt task");
+            source.startWorker();
+            source.importTotals("m,EUR,5000,5").requireExitCode(0);
+            source.sendPayment(0, "m", "b", 10);
+            assertThat(source.readResults(2).get(1)).contains("\"total_minor\":5110,");
         }
     }
 
@@ -247,7 +258,6 @@ class RestoreSuccessionIT {
     }
 
     @Test
-    @KnownBug("halts of undamaged tasks")
     void laterResultHaltsNoTaskThatHasReadItsWholeInput() {
         try (var application = new MigratingApplication(cluster, directory, "partial", "partial", 2)) {
             application.startWorker();

@@ -1,9 +1,11 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.store.InputProgress;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -212,22 +214,44 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
                 .hasMessageContaining("up to offset 1, which now ends at offset 0");
     }
 
-    @Test
-    @KnownBug("result without the lost opening balance")
-    void importThatLeftNoEvidenceGivesNoWrongTotal() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importThatOnlyItsConfirmationShowsGivesNoWrongTotal(boolean isTopicRefilled) {
         StateDisk older = machine.getDisk().copy(2);
         var offsets = Map.copyOf(environment.cluster().getGroupOffsets());
         importTotal(1_000);
         runWorker();
+        confirmImport();
         machine.replaceDisk(older);
         environment.cluster().getGroupOffsets().clear();
         environment.cluster().getGroupOffsets().putAll(offsets);
-        loseCommitsAndImports(0);
-        appendPayment("next", 100);
+        environment.getPartition(getImportTopic(), 0).loseTail(0);
+        changelog.loseTail(keptEndOffset);
+        if (isTopicRefilled) {
+            importId("later", streamTimeMs);
+        }
+        appendPayment("waiting", 10);
 
-        assertThat(runWorker())
-                .as("result without the lost opening balance")
-                .allMatch(result -> result.contains("\"total_minor\":1100,"));
+        assertThat(runWorker()).isEmpty();
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContaining("lacks a confirmed import");
+        importTotal(1_000);
+        runAction(log -> Resume.clearHalts(log, PARTITIONS, REPEAT));
+        assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":1010,");
+    }
+
+    @Test
+    void diskWithAConfirmedImportIsReseededWithoutALoss() {
+        importTotal(1_000);
+        runWorker();
+        confirmImport();
+        loseCommitsAndImports(0);
+
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertNextTotal(1_100);
     }
 
     @Test
@@ -444,5 +468,19 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
         environment.getPartition(getImportTopic(), 0).loseTail(importEndOffset);
         changelog.loseTail(keptEndOffset);
         assertThat(runWorker()).isEmpty();
+    }
+
+    /** Appends the record with which {@code attest import} ends. */
+    private void confirmImport() {
+        InputProgress progress = readDiskCommit().progress();
+        String topic = getImportTopic();
+        var append = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(new ControlRecord.ConfirmedPosition(
+                        0,
+                        topic,
+                        progress.topicIds().get(topic),
+                        progress.positions().get(topic)));
+        assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
     }
 }

@@ -284,7 +284,7 @@ final class MigrationFixture {
         final String id;
         final String input;
         private final String output;
-        private final SimulatedDisk disk =
+        private SimulatedDisk disk =
                 new SimulatedDisk(scheduler.getRandom().nextLong());
         private final boolean awaitsCutover;
         private Runnable killer = () -> {};
@@ -304,6 +304,11 @@ final class MigrationFixture {
 
         void killWorker() {
             killer.run();
+        }
+
+        void replaceDisk() {
+            killWorker();
+            disk = new SimulatedDisk(scheduler.getRandom().nextLong());
         }
 
         void restartWorker(Duration window) {

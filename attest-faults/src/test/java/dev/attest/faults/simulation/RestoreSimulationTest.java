@@ -1,5 +1,8 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.payments.Payments;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -237,6 +240,33 @@ class RestoreSimulationTest {
         assertThat(fixture.readResults("output", 6))
                 .hasSize(6)
                 .anyMatch(result -> result.contains("\"total_minor\":1101,"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void confirmedImportThatTheChangelogHasLostGivesNoWrongTotal(boolean isImportTopicLost) {
+        exportFirstPayment();
+        var changelog = fixture.listPartitions("old-changelog").get(0);
+        var imports = fixture.listPartitions(Payments.IMPORTS.resolveName("old")).get(0);
+        long changelogEnd = changelog.getOffsets().end();
+        long groupEnd = fixture.cluster.getOffsetLog().getEndOffset();
+        long importEnd = imports.getOffsets().end();
+        importTotal(old);
+        old.replaceDisk();
+        changelog.truncateTo(changelogEnd);
+        fixture.cluster.getOffsetLog().truncateTo(groupEnd);
+        imports.truncateTo(isImportTopicLost ? importEnd : imports.getOffsets().end());
+
+        old.restartWorker(MigrationFixture.WINDOW);
+        fixture.scheduler.runFor(30_000);
+        sendPayment("next", 1, START_MS);
+
+        if (isImportTopicLost) {
+            assertThat(fixture.readResults("output", 2)).hasSize(1);
+            assertThat(old.readHalts().get(0)).contains("that topic has lost those records");
+        } else {
+            assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":1101,");
+        }
     }
 
     private void exportFirstPayment() {
