@@ -3,7 +3,7 @@ package dev.attest.recovery;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.Tear;
 import dev.attest.control.HaltCause;
-import dev.attest.log.Log;
+import dev.attest.log.Topics;
 import dev.attest.plan.Loss;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,15 +20,23 @@ public final class CompleteTransaction {
 
     /** Aborts what is hanging, and then commits what is left of each torn transaction. Deleted results stay missing. */
     public static void commitRemainders(DamagedLog log, List<Integer> partitions) {
-        if (endHangingTransactions(log, partitions)) {
-            log.setDependentAction(unused -> commitRemainders(log, partitions));
-        } else {
-            partitions.forEach(partition -> planRepair(log, partition));
-        }
+        endHangingTransactions(log, partitions);
+        log.addNextAction(unused -> {
+            repairTears(log, partitions);
+            // The session also fences an owner whose claim the control topic has lost.
+            partitions.forEach(task -> log.addStep(
+                    "fence the last writers of task " + task,
+                    () -> new OperatorSession(log, task, OperatorSession.Repair.EXACT).close()));
+        });
     }
 
-    /** Returns whether there is one. An abort deletes no record: a repair or a rewind writes those of a committed transaction again. */
-    static boolean endHangingTransactions(DamagedLog log, List<Integer> partitions) {
+    /** Requires that no transaction is hanging. */
+    static void repairTears(DamagedLog log, List<Integer> partitions) {
+        partitions.forEach(partition -> planRepair(log, partition));
+    }
+
+    /** An abort deletes no record: a repair or a rewind writes those of a committed transaction again. */
+    static void endHangingTransactions(DamagedLog log, List<Integer> partitions) {
         partitions.forEach(log::requireFencedSessions);
         List<Long> producerIds = new ArrayList<>();
         for (int task = 0; task < log.getSource().getPartitionCount(); task++) {
@@ -44,27 +52,28 @@ public final class CompleteTransaction {
             log.addStep(
                     "end the hanging transaction at offset " + hanging.startOffset() + " of " + hanging.partition(),
                     () -> endTransaction(log, hanging));
-            // It can hide a later one.
-            log.setDependentAction(unused -> endHangingTransactions(log, partitions));
         }
-        return !transactions.isEmpty();
+        // Each can hide a later one.
+        if (!transactions.isEmpty()) {
+            log.addNextAction(unused -> endHangingTransactions(log, partitions));
+        }
     }
 
-    /** Returns the application's partitions that have an open transaction, the changelog's first. */
+    /** Returns the partitions of the changelog and of the outputs that can have a hanging transaction, the changelog's first. */
     private static List<TopicPartition> listUnstablePartitions(DamagedLog log) {
-        Log source = log.getSource().getLog();
         Map<TopicPartition, CompletableFuture<Boolean>> checks = new LinkedHashMap<>();
-        Stream.concat(Stream.of(log.getTopics().getChangelog()), log.getTopics().outputs().stream())
+        List<String> internal =
+                Topics.createInternal(log.getTopics().applicationId()).listAll();
+        Stream.concat(
+                        Stream.of(log.getTopics().getChangelog()),
+                        log.getDescription().topics().keySet().stream()
+                                .filter(topic -> !internal.contains(topic))
+                                .sorted())
                 .flatMap(topic -> IntStream.range(0, log.getPartitionCount(topic))
                         .mapToObj(index -> new TopicPartition(topic, index)))
-                .forEach(partition -> checks.put(
-                        partition,
-                        source.getStableOffset(partition)
-                                .thenCombine(
-                                        source.getOffsets(partition),
-                                        (stableOffset, range) -> stableOffset < range.end())));
+                .forEach(partition -> checks.put(partition, log.mayHaveHangingTransaction(partition)));
         return checks.entrySet().stream()
-                .filter(check -> log.waitForResult("the last stable offset of " + check.getKey(), check.getValue()))
+                .filter(check -> log.waitForResult("the first open transaction of " + check.getKey(), check.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -78,7 +87,7 @@ public final class CompleteTransaction {
                             != log.getSource().getPartitionCount();
             IntStream.range(0, log.getSource().getPartitionCount())
                     .filter(task -> isShared || task == partition.partition())
-                    .forEach(log::findLostResults);
+                    .forEach(task -> log.auditResults(task, /* restoresMarkers= */ true));
         }
         log.waitForResult(
                 "an abort marker in " + partition, log.getWritingLog().writeAbortMarker(partition, hanging.id()));
@@ -90,12 +99,6 @@ public final class CompleteTransaction {
                 ? log.findTear(task, log.getSource().getOffsets(task).end())
                 : null;
         if (tear == null) {
-            // The session also fences an owner whose claim the control topic has lost.
-            if (log.isNamedAction()) {
-                log.addStep(
-                        "fence the last writers of task " + task,
-                        () -> new OperatorSession(log, task, OperatorSession.Repair.EXACT).close());
-            }
             return;
         }
         // Without an output's marker, nothing shows whether its results have committed.

@@ -1,5 +1,9 @@
 package dev.attest.recovery;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.attest.execution.OutputPartitionCounts;
+import java.util.TreeSet;
+import java.util.ArrayList;
 import java.util.function.Supplier;
 import java.util.Objects;
 import dev.attest.audit.EvidenceReader;
@@ -78,10 +82,11 @@ public final class DamagedLog implements AutoCloseable {
     private final Set<UUID> fencedSessionIds = new HashSet<>();
     private Plan.Builder plan = new Plan.Builder();
     private boolean isNamedAction;
-    private boolean isNextActionDependent;
-    private @Nullable Consumer<DamagedLog> nextAction;
+    private final List<Consumer<DamagedLog>> nextActions = new ArrayList<>();
+    private final Map<Integer, List<LostResults>> lostResultsByTask = new HashMap<>();
 
-    DamagedLog(RecoveryEnvironment environment) {
+    /** {@code diskTopics} are those that the commits of a disk name. */
+    DamagedLog(RecoveryEnvironment environment, Set<String> diskTopics) {
         this.environment = environment;
         scheduling = environment.getScheduling();
 
@@ -101,7 +106,23 @@ public final class DamagedLog implements AutoCloseable {
                 .distinct()
                 .toList();
         topics = new Topics(environment.getApplicationId(), List.of(), others, List.of());
-        description = describeTopics(topics.listAll());
+        Set<String> names = new LinkedHashSet<>(topics.listAll());
+        // After the loss of the control topic, only commits name the topics until a worker starts.
+        if (others.isEmpty()) {
+            names.addAll(diskTopics);
+            IntStream.range(0, source.getPartitionCount())
+                    .mapToObj(this::findLastCommit)
+                    .filter(Objects::nonNull)
+                    .forEach(last -> names.addAll(listTopics(last.progress())));
+        }
+        description = describeTopics(List.copyOf(names));
+    }
+
+    /** Returns the inputs and outputs that {@code progress} names. */
+    static Set<String> listTopics(InputProgress progress) {
+        Set<String> names = new TreeSet<>(progress.positions().keySet());
+        names.addAll(OutputPartitionCounts.parseCounts(progress).keySet());
+        return names;
     }
 
     RecoveryEnvironment getEnvironment() {
@@ -114,7 +135,7 @@ public final class DamagedLog implements AutoCloseable {
 
     /** Returns 0 if {@code topic}, which no identity record needs to name, does not exist. */
     int getPartitionCount(String topic) {
-        var found = (topics.listAll().contains(topic) ? description : describeTopics(List.of(topic)))
+        var found = (description.topics().containsKey(topic) ? description : describeTopics(List.of(topic)))
                 .topics()
                 .get(topic);
         return found == null ? 0 : found.leaders().size();
@@ -322,12 +343,15 @@ public final class DamagedLog implements AutoCloseable {
                 "the last stable offset of " + partition, source.getLog().getStableOffset(partition));
     }
 
+    /** Returns the findings of one audit for each plan. */
     List<LostResults> findLostResults(int partition) {
+        return lostResultsByTask.computeIfAbsent(partition, task -> auditResults(task, /* restoresMarkers= */ false));
+    }
+
+    List<LostResults> auditResults(int partition, boolean restoresMarkers) {
         long endOffset = fetchStableOffset(new TopicPartition(topics.getChangelog(), partition));
         return auditHistory(
-                partition,
-                endOffset,
-                history -> OutputAudit.findLosses(source.getLog(), history, description, /* restoresMarkers= */ true));
+                partition, endOffset, history -> OutputAudit.findLosses(source.getLog(), history, description, restoresMarkers));
     }
 
     @Nullable
@@ -342,20 +366,24 @@ public final class DamagedLog implements AutoCloseable {
 
     /** Returns the transaction of a session that holds the last stable offset of {@code partition}, if no coordinator will end it. */
     Optional<HangingTransaction> findHangingTransaction(TopicPartition partition, List<Long> producerIds) {
+        return waitForResult("the first open transaction of " + partition, mayHaveHangingTransaction(partition))
+                ? runAudit(reader -> HangingTransaction.findAtStableOffset(reader, partition, producerIds))
+                : Optional.empty();
+    }
+
+    /** Gives false if no transaction is open, or a coordinator will end the first one, for which the audit would wait. */
+    CompletableFuture<Boolean> mayHaveHangingTransaction(TopicPartition partition) {
         Log log = source.getLog();
-        // The audit would wait for the end of a killed command's transaction, which no fence has aborted yet.
-        boolean isPending = waitForResult(
-                        "the first open transaction of " + partition,
-                        log.getStableOffset(partition).thenCompose(offset -> log.readBatches(partition, offset, 1)))
-                .batches()
-                .stream()
-                .limit(1)
-                .anyMatch(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL
-                        && waitForResult("the transaction coordinators", log.isSessionProducer(batch.producerId()))
-                        && !waitForResult("a transaction coordinator", log.hasWrittenAllMarkers(batch.producerId())));
-        return isPending
-                ? Optional.empty()
-                : runAudit(reader -> HangingTransaction.findAtStableOffset(reader, partition, producerIds));
+        return log.getStableOffset(partition)
+                .thenCompose(offset -> log.readBatches(partition, offset, 1))
+                .thenCompose(page -> {
+                    if (page.batches().isEmpty() || page.batches().get(0).kind() != BatchHeader.Kind.TRANSACTIONAL) {
+                        return completedFuture(false);
+                    }
+                    long producerId = page.batches().get(0).producerId();
+                    return log.isSessionProducer(producerId)
+                            .thenCompose(isKnown -> isKnown ? log.hasWrittenAllMarkers(producerId) : completedFuture(true));
+                });
     }
 
     List<Long> listProducerIds(int task) {
@@ -406,7 +434,8 @@ public final class DamagedLog implements AutoCloseable {
     Plan createPlan(Consumer<DamagedLog> action, boolean isNamed) {
         plan = new Plan.Builder();
         isNamedAction = isNamed;
-        nextAction = null;
+        nextActions.clear();
+        lostResultsByTask.clear();
         publishedOffsets = null;
         unfencedTasks.clear();
         description.topics().forEach((name, topic) -> addObservation("ID of " + name, topic.id()));
@@ -487,21 +516,13 @@ public final class DamagedLog implements AutoCloseable {
         plan.addRefusal(reason);
     }
 
-    /** Continues with {@code action} after the steps of this plan, or after a dry run of them. */
-    void setNextAction(Consumer<DamagedLog> action) {
-        nextAction = action;
-        isNextActionDependent = false;
+    /** Continues with {@code action} after the steps of this plan, and after the actions that were added earlier. */
+    void addNextAction(Consumer<DamagedLog> action) {
+        nextActions.add(action);
     }
 
-    /** Like {@link #setNextAction}, for an action that has no plan until those steps have run. */
-    void setDependentAction(Consumer<DamagedLog> action) {
-        nextAction = action;
-        isNextActionDependent = true;
-    }
-
-    @Nullable
-    Consumer<DamagedLog> getNextAction(boolean isDryRun) {
-        return isDryRun && isNextActionDependent ? null : nextAction;
+    List<Consumer<DamagedLog>> listNextActions() {
+        return List.copyOf(nextActions);
     }
 
     /** Holds the lock until {@link #close}, so that no worker changes the copies between a plan and its steps. */

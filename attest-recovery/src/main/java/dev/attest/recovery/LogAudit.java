@@ -1,5 +1,10 @@
 package dev.attest.recovery;
 
+import dev.attest.audit.ConfirmedPositionCheck;
+import dev.attest.audit.EvidenceReader;
+import java.util.Optional;
+import dev.attest.control.HaltCause;
+import dev.attest.control.ControlRecord.Halt;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlView;
@@ -33,6 +38,12 @@ public final class LogAudit implements AutoCloseable {
 
     /** Returns why task {@code partition} would halt, or null. Blocks. */
     public @Nullable String findHaltReason(int partition) {
+        Halt halt = findHalt(partition);
+        return halt == null ? null : halt.reason();
+    }
+
+    @Nullable
+    Halt findHalt(int partition) {
         CommitPoint last = source.findLastCommitPoint(partition, 0);
         try {
             if (last != null) {
@@ -40,10 +51,24 @@ public final class LogAudit implements AutoCloseable {
             }
         } catch (PositionLostException | LogDamageException e) {
             // A running owner can have processed and then deleted those records.
-            return Objects.equals(last, source.findLastCommitPoint(partition, 0)) ? e.getMessage() : null;
+            return Objects.equals(last, source.findLastCommitPoint(partition, 0))
+                    ? new Halt(partition, String.valueOf(e.getMessage()))
+                    : null;
         }
-        return LostCommits.findEvidence(source, control, description, partition, /* isFenced= */ false)
-                .describeLoss();
+        String loss = Optional.ofNullable(
+                        LostCommits.findEvidence(source, control, description, partition, /* isFenced= */ false)
+                                .describeLoss())
+                .or(() -> EvidenceReader.runCheck(
+                                source.getLog(),
+                                source.getScheduling(),
+                                reader -> ConfirmedPositionCheck.findLoss(
+                                        reader,
+                                        control.findConfirmedPosition(partition),
+                                        last == null ? InputProgress.INITIAL : last.header().progress(),
+                                        description))
+                        .map(LogDamageException::getMessage))
+                .orElse(null);
+        return loss == null ? null : new Halt(partition, loss, new HaltCause.LostCommits());
     }
 
     private void checkInputs(int partition, CommitHeader last) {

@@ -308,6 +308,7 @@ final class OperatorSession implements AutoCloseable {
 
     /** Deletes the changelog before this session's barrier. Requires a committed rebuild start at that offset. */
     void deleteEarlierRecords() {
+        ResultRewrite.preserveAudit(log, changelog.partition());
         log.waitForResult(
                 "the truncation of " + changelog, log.getWritingLog().deleteRecords(changelog, chain.nextOffset()));
     }

@@ -1,10 +1,16 @@
 package dev.attest.recovery;
 
+import dev.attest.store.TaskInspector;
+import dev.attest.plan.RefusalException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.TreeSet;
 import dev.attest.plan.Plan;
 import dev.attest.plan.PlanExecutor;
 import dev.attest.plan.Planner;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,11 +21,15 @@ import java.util.function.Consumer;
  * as {@link PlanExecutor#executePlan} does.
  */
 public final class Recovery {
+    /** A resume can leave a position or a state at which another check fails. */
+    private static final int MAX_RESUME_COUNT = 3;
+
     private final RecoveryEnvironment environment;
     private final PlanExecutor executor;
     private final List<Integer> partitions;
     private final ResultPolicy policy;
     private final boolean isDryRun;
+    private final Set<String> diskTopics = new TreeSet<>();
     private int stepCount;
 
     public Recovery(RecoveryEnvironment environment, Set<String> acceptedHashes) {
@@ -42,7 +52,7 @@ public final class Recovery {
 
     /** Prints each halt and each changed topic, and returns whether there is one. */
     public boolean printHalts() {
-        try (DamagedLog log = new DamagedLog(environment)) {
+        try (DamagedLog log = new DamagedLog(environment, Set.of())) {
             return Diagnosis.printFindings(log);
         }
     }
@@ -57,21 +67,47 @@ public final class Recovery {
      * contradict it. Returns false if it has kept such a copy, so that it must run again after the other disks.
      */
     public boolean recoverDisk(Path directory) {
+        TaskInspector inspector = new TaskInspector(environment.getFileSystem(), directory);
+        List<Integer> tasks = inspector.listPartitions().stream().filter(this::isSelected).toList();
+        if (tasks.isEmpty()) {
+            return true;
+        }
+        tasks.stream()
+                .flatMap(task -> Stream.ofNullable(inspector.inspectTask(task).content()))
+                .forEach(content -> diskTopics.addAll(DamagedLog.listTopics(content.commit().header().progress())));
         AtomicBoolean isComplete = new AtomicBoolean(true);
-        runDefaultActions(List.of(
-                log -> Reseed.haltOrphanedTasks(log, partitions, directory),
-                log -> Reseed.writeMissingStates(log, listHalted(log), directory, policy),
-                log -> Reseed.writeLastCopies(log, listHalted(log), directory, policy),
-                log -> isComplete.set(SetAside.moveCopies(log, partitions, directory, policy.mayRepeat()))));
+        repairTopics();
+        runDefaultAction(log -> Reseed.haltOrphanedTasks(log, tasks, directory));
+        haltDamagedTasks(tasks::contains, areWorkersStopped());
+        runOnHalted(tasks::contains, CompleteTransaction::repairTears);
+        runOnHalted(tasks::contains, (log, halted) -> Reseed.writeMissingStates(log, halted, directory, policy));
+        runOnHalted(tasks::contains, (log, halted) -> Reseed.writeLastCopies(log, halted, directory, policy));
+        runDefaultAction(log -> isComplete.set(SetAside.moveCopies(log, tasks, directory, policy.mayRepeat())));
         return isComplete.get();
     }
 
-    /** Continues every halted task from the state in its changelog. */
+    /** Continues every halted task from the state in its changelog. If no worker runs, it first checks all tasks, and afterwards the resumed ones. */
     public void resumeTasks() {
-        runDefaultActions(List.of(
-                log -> Reseed.writeEmptyStates(log, listHalted(log), policy),
-                log -> MoveInput.moveLostPositions(log, listHalted(log), policy),
-                log -> Resume.clearHalts(log, listHalted(log), policy)));
+        repairTopics();
+        boolean areStopped = areWorkersStopped();
+        List<Integer> halted = haltDamagedTasks(this::isSelected, areStopped);
+        for (int resumeCount = 0; !halted.isEmpty() && !hasEndedDryRun(); resumeCount++) {
+            if (resumeCount == MAX_RESUME_COUNT) {
+                throw new RefusalException("tasks " + halted + " are still damaged after " + resumeCount
+                        + " resumes. 'attest recover' prints their halts");
+            }
+            Predicate<Integer> isResumed = Set.copyOf(halted)::contains;
+            runOnHalted(isResumed, CompleteTransaction::repairTears);
+            runOnHalted(isResumed, (log, tasks) -> Reseed.writeEmptyStates(log, tasks, policy));
+            runOnHalted(isResumed, (log, tasks) -> MoveInput.moveLostPositions(log, tasks, policy));
+            runOnHalted(isResumed, (log, tasks) -> Resume.clearHalts(log, tasks, policy));
+            halted = areStopped ? haltDamagedTasks(isResumed, /* areWorkersStopped= */ true) : List.of();
+        }
+    }
+
+    /** Returns whether a plan so far has had a step. */
+    public boolean hasSteps() {
+        return stepCount > 0;
     }
 
     public void printSummary() {
@@ -81,33 +117,69 @@ public final class Recovery {
                         : stepCount + (isDryRun ? " change(s) planned; none made." : " change(s) made."));
     }
 
-    private List<Integer> listHalted(DamagedLog log) {
-        return log.selectHalted(List.of()).stream()
-                .filter(task -> partitions.isEmpty() || partitions.contains(task))
-                .toList();
+    private boolean isSelected(int task) {
+        return partitions.isEmpty() || partitions.contains(task);
     }
 
-    /** Each plan depends on the steps of the earlier ones, so a dry run ends with the first that has a step. */
-    private void runDefaultActions(List<Consumer<DamagedLog>> lastActions) {
-        List<Consumer<DamagedLog>> actions = new ArrayList<>(List.of(
-                log -> CompleteTransaction.endHangingTransactions(log, listHalted(log)),
-                Repin::replaceIdentity,
-                log -> CompleteTransaction.commitRemainders(log, listHalted(log))));
-        actions.addAll(lastActions);
-        for (Consumer<DamagedLog> action : actions) {
-            if (!isDryRun || stepCount == 0) {
-                runAction(action, /* isNamed= */ false);
-            }
+    private boolean areWorkersStopped() {
+        try {
+            environment.requireStoppedWorkers();
+            return true;
+        } catch (IllegalStateException e) {
+            return false;
         }
     }
 
-    private void runAction(Consumer<DamagedLog> first, boolean isNamed) {
-        try (DamagedLog log = new DamagedLog(environment)) {
-            for (Consumer<DamagedLog> action = first; action != null; action = log.getNextAction(isDryRun)) {
-                Planner planner = new ActionPlanner(log, action, isNamed);
-                stepCount += (isDryRun ? printPlan(planner.createPlan()) : executor.executePlan(planner))
-                        .steps()
-                        .size();
+    /** Makes every partition readable, and pins the topics. */
+    private void repairTopics() {
+        runOnHalted(this::isSelected, CompleteTransaction::endHangingTransactions);
+        runDefaultAction(Repin::replaceIdentity);
+    }
+
+    /** Returns the selected tasks that are halted afterwards. Running workers halt the damaged ones themselves. */
+    private List<Integer> haltDamagedTasks(Predicate<Integer> isSelected, boolean areWorkersStopped) {
+        if (areWorkersStopped) {
+            runDefaultAction(log -> Diagnosis.haltDamagedTasks(
+                    log,
+                    IntStream.range(0, log.getSource().getPartitionCount())
+                            .boxed()
+                            .filter(isSelected)
+                            .toList()));
+        }
+        Set<Integer> halted = new TreeSet<>();
+        runOnHalted(isSelected, (log, tasks) -> halted.addAll(tasks));
+        return List.copyOf(halted);
+    }
+
+    private void runOnHalted(Predicate<Integer> isSelected, BiConsumer<DamagedLog, List<Integer>> action) {
+        runDefaultAction(log -> action.accept(
+                log, log.selectHalted(List.of()).stream().filter(isSelected).toList()));
+    }
+
+    private void runDefaultAction(Consumer<DamagedLog> action) {
+        if (!hasEndedDryRun()) {
+            runAction(action, /* isNamed= */ false);
+        }
+    }
+
+    /** Each plan depends on the steps of the earlier ones, so a dry run ends with the first that has a step. */
+    private boolean hasEndedDryRun() {
+        return isDryRun && hasSteps();
+    }
+
+    private void runAction(Consumer<DamagedLog> action, boolean isNamed) {
+        try (DamagedLog log = new DamagedLog(environment, diskTopics)) {
+            runPlans(log, action, isNamed);
+        }
+    }
+
+    private void runPlans(DamagedLog log, Consumer<DamagedLog> action, boolean isNamed) {
+        Planner planner = new ActionPlanner(log, action, isNamed);
+        Plan plan = isDryRun ? printPlan(planner.createPlan()) : executor.executePlan(planner);
+        stepCount += plan.steps().size();
+        for (Consumer<DamagedLog> next : log.listNextActions()) {
+            if (!hasEndedDryRun()) {
+                runPlans(log, next, isNamed);
             }
         }
     }

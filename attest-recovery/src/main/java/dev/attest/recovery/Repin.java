@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
@@ -83,7 +84,7 @@ public final class Repin {
                     log, listLastCommits(log).stream().flatMap(Optional::stream).toList());
             HaltCopies.restoreHalts(log);
         }
-        log.setNextAction(Repin::haltChangedTasks);
+        log.addNextAction(Repin::haltChangedTasks);
     }
 
     /** Follows the restoration of the definitions, which tell the inputs that a rollback has removed. */
@@ -98,8 +99,16 @@ public final class Repin {
                 .filter(partition -> planHalt(log, partition, formerIds, isSameCluster))
                 .boxed()
                 .toList();
-        // Only a halted task can be fenced.
-        log.setNextAction(unused -> {
+        formerIds.forEach((topic, id) -> {
+            Agreement agreement = log.getControl().getAgreement();
+            if (agreement != null && agreement.getDefinition().isOnlyOutput(topic) && isSameCluster && !id.equals(log.getTopicId(topic))) {
+                log.printLine("The output " + topic + " was recreated. The repin writes none of its earlier results again.");
+            }
+        });
+        // Only a halted task can be fenced, and a new commit would hide its torn transaction.
+        log.addNextAction(unused -> CompleteTransaction.endHangingTransactions(log, halted));
+        log.addNextAction(unused -> CompleteTransaction.repairTears(log, halted));
+        log.addNextAction(unused -> {
             halted.forEach(partition -> invalidatePositions(log, partition, formerIds, isSameCluster));
             if (pinned.isEmpty()) {
                 LaterResults.haltTasks(log);
@@ -201,8 +210,7 @@ public final class Repin {
     private static boolean planHalt(DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
         String changelog = log.getTopics().getChangelog();
         CommitHeader last = log.findLastCommit(partition);
-        InputProgress progress = FormerPositions.markPositions(
-                log, last == null ? InputProgress.INITIAL : last.progress(), formerIds::get, isSameCluster);
+        InputProgress progress = last == null ? InputProgress.INITIAL : markPositions(log, last, formerIds, isSameCluster);
         String reason;
         HaltCause cause = new HaltCause.Unspecified();
         boolean isRecreated = formerIds.containsKey(changelog)
@@ -248,7 +256,9 @@ public final class Repin {
                 earlier.stateSource().filter(source -> !isRecreated),
                 Optional.empty(),
                 earlier.lostImports(),
-                Optional.of(ids));
+                Optional.of(ids),
+                Stream.concat(earlier.lostResults().stream(), ResultRewrite.streamCause(log, partition)).distinct().toList(),
+                earlier.rewind().filter(commit -> !isRecreated));
         ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.addAppend("halt task " + partition + ": " + reason, halt);
         return true;
@@ -264,18 +274,28 @@ public final class Repin {
                     log,
                     partition,
                     parent,
-                    FormerPositions.markPositions(log, parent.progress(), formerIds::get, isSameCluster),
+                    markPositions(log, parent, formerIds, isSameCluster),
                     () -> {});
         }
     }
 
+    /** Without an identity record, a current topic ID shows the cluster, because none occurs on two. */
+    private static InputProgress markPositions(
+            DamagedLog log, CommitHeader commit, Map<String, UUID> formerIds, boolean isSameCluster) {
+        return FormerPositions.markPositions(
+                log, commit.progress(), formerIds::get, isSameCluster || (formerIds.isEmpty() && hasCurrentId(log, commit)));
+    }
+
+    private static boolean hasCurrentId(DamagedLog log, CommitHeader commit) {
+        return commit.progress().topicIds().entrySet().stream()
+                .anyMatch(entry -> !log.isDeleted(entry.getKey())
+                        && log.getTopicId(entry.getKey()).equals(entry.getValue()));
+    }
+
     /** Recognises a mirrored changelog without an identity record. A wrong verdict of true only costs a reseed. */
     private static boolean isMirrored(DamagedLog log, int partition, CommitHeader last) {
-        Map<String, UUID> ids = last.progress().topicIds();
-        if (!ids.isEmpty()) {
-            return ids.entrySet().stream()
-                    .noneMatch(entry -> !log.isDeleted(entry.getKey())
-                            && log.getTopicId(entry.getKey()).equals(entry.getValue()));
+        if (!last.progress().topicIds().isEmpty()) {
+            return !hasCurrentId(log, last);
         }
         // Format version 1 has no topic IDs. An original's last commit is followed by its transaction marker, which is
         // no record.

@@ -1,5 +1,8 @@
 package dev.attest.recovery;
 
+import java.util.Objects;
+import dev.attest.control.RecoveryState;
+import dev.attest.store.CommitHeader;
 import dev.attest.audit.LostResults;
 import dev.attest.audit.OutputAudit;
 import dev.attest.control.Agreement;
@@ -14,33 +17,77 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Plans the way on for a task whose outputs have lost committed results. */
+/** Plans the way on for a task whose outputs have lost committed results, whatever its halt names. */
 final class ResultRewrite {
     private final DamagedLog log;
     private final int partition;
-    private final HaltCause.LostResults cause;
     private final InputProgress progress;
+    private final boolean isRewound;
+
+    /** The findings of the audit that no rewind has undone. */
     private final List<LostResults> losses;
 
-    ResultRewrite(DamagedLog log, int partition, HaltCause.LostResults cause, InputProgress progress) {
-        this.log = log;
-        this.partition = partition;
-        this.cause = cause;
-        this.progress = progress;
-        losses = log.findLostResults(partition);
+    ResultRewrite(DamagedLog log, int partition, CommitHeader last, InputProgress progress) {
+        this(log, partition, last, progress, log.findLostResults(partition));
     }
 
-    /** Records that the present losses of the fenced task {@code partition} halt it no more. */
-    static void acceptLosses(DamagedLog log, int partition) {
+    private ResultRewrite(
+            DamagedLog log, int partition, CommitHeader last, InputProgress progress, List<LostResults> findings) {
+        this.log = log;
+        this.partition = partition;
+        this.progress = progress;
+        var rewind = log.getRecovery(partition)
+                .rewind()
+                .filter(commit -> commit.start().equals(last.rebuildStart()));
+        isRewound = rewind.isPresent();
+        long endOffset = rewind.map(RecoveryState.RewindCommit::endOffset).orElse(Long.MAX_VALUE);
+        losses = findings.stream()
+                .filter(loss -> loss.changelogOffset() < endOffset)
+                .toList();
+    }
+
+    /**
+     * Precedes a deletion of the changelog's records, which are the audit's evidence. Moves its findings to the halt, and
+     * appends its checkpoint again.
+     */
+    static void preserveAudit(DamagedLog log, int partition) {
+        CommitHeader last = Objects.requireNonNull(log.findLastCommit(partition));
+        List<LostResults> findings = log.auditResults(partition, /* restoresMarkers= */ true);
+        ResultRewrite rewrite = new ResultRewrite(log, partition, last, last.progress(), findings);
+        log.updateRecovery(
+                partition,
+                state -> state.withLostResults(Stream.concat(state.lostResults().stream(), rewrite.streamFindings())
+                        .distinct()
+                        .toList()));
+        acceptLosses(log, partition);
+    }
+
+    /** Adds a step after which the present losses of the fenced task {@code partition} halt it no more. */
+    static void supersedeEvidence(DamagedLog log, int partition) {
+        if (!log.findLostResults(partition).isEmpty()) {
+            log.addStep("close the audit of the lost results of task " + partition, () -> acceptLosses(log, partition));
+        }
+    }
+
+    private static void acceptLosses(DamagedLog log, int partition) {
         var unused = log.auditHistory(
                 partition,
                 log.getSource().getOffsets(partition).end(),
                 history -> OutputAudit.acceptLosses(log.getWritingLog(), history, log.getDescription()));
     }
 
+    static Stream<HaltCause.LostResults> streamCause(DamagedLog log, int partition) {
+        return log.findCause(partition) instanceof HaltCause.LostResults cause ? Stream.of(cause) : Stream.empty();
+    }
+
+    private Stream<HaltCause.LostResults> streamFindings() {
+        return losses.stream()
+                .map(loss -> (HaltCause.LostResults) loss.createException(partition).getHaltCause());
+    }
+
     /**
      * Returns the rewind after which the task writes everything from the first lost result on, so that readers end with its
-     * current results, and adds the repeats. If there is none, adds the missing results and returns null.
+     * current results, and adds the repeats. Adds the results that no rewind writes again as missing. Can return null.
      */
     @Nullable
     Rewind planRewind(ResultPolicy policy) {
@@ -56,14 +103,31 @@ final class ResultRewrite {
                         progress);
         if (rewind != null) {
             addRepeats(rewind.getProgress(), policy);
-            return rewind;
         }
-        // A reseed deletes the history in which the audit finds the loss.
-        List<InputRange> inputs = Stream.concat(
-                        cause.inputs().stream(),
-                        losses.stream().flatMap(loss -> loss.listInputRanges(partition).stream()))
-                .distinct()
+        // The evidence of the halt's finding can have been deleted since.
+        Stream<HaltCause.LostResults> present = losses.isEmpty() && !isRewound
+                ? streamCause(log, partition)
+                : rewind == null ? streamFindings() : Stream.empty();
+        Stream.concat(log.getRecovery(partition).lostResults().stream(), present)
+                .forEach(loss -> addMissingResults(loss, rewind == null ? progress : rewind.getProgress(), policy));
+        return rewind;
+    }
+
+    /** Omits the input that a rewound task at {@code next} processes again. */
+    private void addMissingResults(HaltCause.LostResults loss, InputProgress next, ResultPolicy policy) {
+        List<InputRange> inputs = loss.inputs().stream()
+                .map(range -> new InputRange(
+                        range.topic(),
+                        range.partition(),
+                        range.startOffset(),
+                        isRewound
+                                ? Math.min(range.endOffset(), FormerPositions.getOffset(next, range.topic()))
+                                : range.endOffset()))
+                .filter(range -> range.startOffset() < range.endOffset())
                 .toList();
+        if (inputs.isEmpty() && !loss.inputs().isEmpty()) {
+            return;
+        }
         String obstacle = hasStage()
                 ? "writing them again would repeat the records of a repartition stage"
                 : "Kafka no longer has the state or the input to compute them";
@@ -72,18 +136,26 @@ final class ResultRewrite {
                         Loss.Kind.MISSING_RESULTS,
                         partition,
                         inputs,
-                        cause.topic() + (cause.isProven() ? " has" : " can have") + " lost those results"
+                        loss.topic() + (loss.isProven() ? " has" : " can have") + " lost those results"
                                 + (policy.maySkip()
                                         ? ""
                                         : ", and " + obstacle + ". Pass --skip-results to continue without them")),
                 policy.maySkip());
-        return null;
+        Agreement agreement = log.getControl().getAgreement();
+        if (agreement != null && agreement.getDefinition().isInput(loss.topic())) {
+            log.addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    loss.partition(),
+                    policy.maySkip(),
+                    "it lacks those records of the stage " + loss.topic() + " that it had not read before their loss");
+        }
     }
 
     private boolean hasStage() {
         Agreement agreement = log.getControl().getAgreement();
         return agreement == null
-                || agreement.getDefinition().topics().containsValue(Definition.TopicRole.INPUT_AND_OUTPUT);
+                ? TaskResults.findFormat(log) == null
+                : agreement.getDefinition().topics().containsValue(Definition.TopicRole.INPUT_AND_OUTPUT);
     }
 
     private void addRepeats(InputProgress target, ResultPolicy policy) {
@@ -126,7 +198,7 @@ final class ResultRewrite {
                             Loss.Kind.REPEATED_RESULTS,
                             partition,
                             isBounded ? inputs : List.of(),
-                            "the task writes every result again from the first one that " + cause.topic()
+                            "the task writes every result again from the first one that " + losses.get(0).output().topic()
                                     + " has lost, including those that its outputs still have. --skip-results leaves the lost ones missing instead"),
                     policy.mayRepeat());
         }

@@ -1,5 +1,13 @@
 package dev.attest.recovery;
 
+import dev.attest.store.Timeline;
+import dev.attest.store.CommitHash;
+import dev.attest.store.CommitPoint;
+import dev.attest.control.RecoveryState;
+import dev.attest.plan.Loss;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.TreeSet;
+import java.util.Set;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.log.OffsetRange;
@@ -26,11 +34,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes a task back to the state of an earlier commit, so that it processes the later input again.
  *
+ * @param target null for the empty state before the first commit
+ * @param startOffset where the unbroken chain to {@code target} begins
  * @param distances by topic, how many offsets the task has read since {@code target}
+ * @param laterTopics the inputs that the task has read since {@code target}, but not before all records of the others
  * @param moves the moves to another topic ID of those other inputs that the task had read since {@code target}
  */
 record Rewind(
-        DamagedLog log, TopicPartition input, CommittedRecord target, Map<String, Long> distances, List<Move> moves) {
+        DamagedLog log, TopicPartition input, @Nullable CommittedRecord target, InputProgress progress, long startOffset, Map<String, Long> distances, Set<String> laterTopics, List<Move> moves) {
     /** A move of {@code topic} from its position in {@code parent} to {@code offset}. */
     record Move(String topic, CommitHeader parent, long offset) {}
 
@@ -107,33 +118,72 @@ record Rewind(
     /** Finds the last commit that the log can rebuild and that {@code isTarget} accepts. */
     private static @Nullable Rewind findLastCommit(
             DamagedLog log, TopicPartition input, BiPredicate<InputProgress, Long> isTarget) {
-        AtomicReference<@Nullable CommitHeader> first = new AtomicReference<>();
+        AtomicReference<@Nullable CommitPoint> chainStart = new AtomicReference<>();
         AtomicReference<@Nullable CommitHeader> previous = new AtomicReference<>();
         AtomicReference<@Nullable Rewind> found = new AtomicReference<>();
         ChangelogSource source = log.getSource();
         source.readCommits(
                 input.partition(), source.getOffsets(input.partition()).start(), 0, UnreadableRecords.SKIP, commit -> {
                     CommitHeader header = commit.record().getHeader();
-                    first.compareAndSet(null, header);
                     CommitHeader before = previous.getAndSet(header);
                     Rewind candidate = found.get();
-                    if (candidate != null && !candidate.addDistances(Objects.requireNonNull(before), header)) {
+                    if (before == null || !header.parentHash().equals(before.hash())) {
+                        chainStart.set(new CommitPoint(header, commit.offset()));
+                        found.set(before == null ? findEmptyState(log, input, header, isTarget) : null);
+                    } else if (candidate != null && !candidate.addDistances(before, header)) {
                         found.set(null);
                     }
-                    if (header.rebuildStart().sequence()
-                                    >= Objects.requireNonNull(first.get()).sequence()
+                    CommitPoint start = Objects.requireNonNull(chainStart.get());
+                    if (header.rebuildStart().sequence() >= start.header().sequence()
                             && isTarget.test(header.progress(), commit.offset())) {
-                        found.set(new Rewind(log, input, commit, new TreeMap<>(), new ArrayList<>()));
+                        found.set(createRewind(log, input, commit, header.progress(), start.offset()));
                     }
                 });
         Rewind rewind = found.get();
         return rewind == null || rewind.dropsLostRecords(Objects.requireNonNull(previous.get())) ? null : rewind;
     }
 
+    private static Rewind createRewind(
+            DamagedLog log, TopicPartition input, @Nullable CommittedRecord target, InputProgress progress, long startOffset) {
+        return new Rewind(log, input, target, progress, startOffset, new TreeMap<>(), new TreeSet<>(), new ArrayList<>());
+    }
+
+    /**
+     * Returns the rewind to offset 0 of every input if {@code first} is the task's first commit, or else null. No commit shows
+     * where a task has begun in an input that has deleted records, so the check of the retained offsets excludes that.
+     */
+    private static @Nullable Rewind findEmptyState(
+            DamagedLog log, TopicPartition input, CommitHeader first, BiPredicate<InputProgress, Long> isTarget) {
+        SortedMap<String, InputPosition> positions = new TreeMap<>(first.progress().positions());
+        positions.replaceAll((topic, position) -> new InputPosition(0, -1));
+        InputProgress empty =
+                InputProgress.INITIAL.withPositions(positions).withTopicIds(first.progress().topicIds());
+        // The reseed of a recreated changelog has no parent either.
+        if (!first.parentHash().equals(CommitHash.NONE)
+                || log.getRecovery(input.partition()).formerTopicIds().isPresent()
+                || hasAncestor(first)
+                || !isTarget.test(empty, -1L)
+                || first.progress().positions().entrySet().stream()
+                        .anyMatch(entry -> FormerPositions.isFormer(entry.getValue())
+                                || !HandoverState.fromProgress(first.progress(), entry.getKey())
+                                        .equals(HandoverState.NONE))) {
+            return null;
+        }
+        Rewind rewind = createRewind(log, input, null, empty, 0);
+        first.progress().positions().forEach((topic, position) -> rewind.addDistance(topic, position.offset()));
+        return rewind;
+    }
+
+    /** Returns true also if that is unknown. */
+    private static boolean hasAncestor(CommitHeader commit) {
+        Timeline timeline = commit.progress().findField(Timeline.FIELD);
+        return timeline == null || !timeline.ancestors().isEmpty();
+    }
+
     /** Returns whether another input has lost records that the task has read between the target and {@code last}. */
     private boolean dropsLostRecords(CommitHeader last) {
         return last.progress().positions().entrySet().stream()
-                .anyMatch(entry -> distances.getOrDefault(entry.getKey(), 0L) > 0
+                .anyMatch(entry -> distances.containsKey(entry.getKey()) && !entry.getKey().equals(input.topic())
                         && !FormerPositions.isFormer(entry.getValue())
                         && InputProbe.hasLostRecords(
                                 log, new TopicPartition(entry.getKey(), input.partition()), entry.getValue()));
@@ -156,7 +206,7 @@ record Rewind(
     private boolean addDistances(CommitHeader before, CommitHeader after) {
         for (var entry : after.progress().positions().entrySet()) {
             String topic = entry.getKey();
-            InputPosition position = before.progress().positions().get(topic);
+            InputPosition position =  before.progress().positions().get(topic);
             UUID topicId = before.progress().topicIds().get(topic);
             boolean hasOtherId = topicId != null
                     && !topicId.equals(after.progress().topicIds().getOrDefault(topic, topicId));
@@ -172,6 +222,7 @@ record Rewind(
                 if (changesTopic && !(isMove && distance == 0)) {
                     return false;
                 }
+                addDistance(topic, distance);
                 continue;
             }
             if (isMove) {
@@ -183,50 +234,87 @@ record Rewind(
             if (changesTopic || distance < 0) {
                 return false;
             }
-            distances.merge(topic, distance, Long::sum);
+            addDistance(topic, distance);
         }
         return true;
     }
 
-    InputProgress getProgress() {
-        return target.record().getHeader().progress();
+    private void addDistance(String topic, long distance) {
+        if (distance > 0 && distances.keySet().stream().anyMatch(other -> !other.equals(topic))) {
+            laterTopics.add(topic);
+        }
+        if (distance > 0) {
+            distances.merge(topic, distance, Long::sum);
+        }
     }
 
-    /** Rebuilds the target's state, commits it with {@code progress} after {@code last}, and deletes the earlier records. */
-    void commitState(CommitHeader last, InputProgress progress) {
-        ChangelogSource source = log.getSource();
+    InputProgress getProgress() {
+        return progress;
+    }
+
+    /** Adds a loss if the task would apply imported IDs before payments that had preceded them. {@code next} is its planned progress. */
+    void checkImportOrder(InputProgress next, ResultPolicy policy) {
+        TaskImports imports = TaskImports.findImports(log, input.partition(), next);
+        if (imports == null || !laterTopics.contains(imports.partition().topic())) {
+            return;
+        }
+        String topic = imports.partition().topic();
+        long offset = FormerPositions.getOffset(next, topic);
+        AtomicBoolean hasId = new AtomicBoolean();
+        var unused = new SummaryReader(log, imports.partition(), record -> {
+                    if (record.value() != null) {
+                        imports.format().idReader().accept(record.value(), (key, id) -> hasId.set(true));
+                    }
+                    return hasId.get() ? new RecordSummary(record.offset(), 0, null, 0, false) : null;
+                })
+                .readRecords(offset, offset + distances.getOrDefault(topic, 0L), 1);
+        if (hasId.get()) {
+            log.addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    input.partition(),
+                    policy.mayRepeat(),
+                    "the task reads the IDs from offset " + offset + " of " + imports.partition()
+                            + " again, now before payments that had preceded them, which can then get another status."
+                            + " --skip-results keeps the state instead");
+        }
+    }
+
+    /** Rebuilds the target's state, commits it with {@code next} after {@code last}, and deletes the earlier records. */
+    void commitState(CommitHeader last, InputProgress next) {
         int partition = input.partition();
-        long firstSequence = target.record().getHeader().rebuildStart().sequence();
         log.getEnvironment().useScratchDirectory(directory -> {
-            try (TaskStore store = directory.openTask(source.getIdentity(partition))) {
-                var replay = new ScratchReplay(
-                        store,
-                        source.openChangelog(partition).partition(),
-                        target,
-                        log.getEnvironment().getScheduling());
-                // The commit of a recovery action does not list every store.
-                Map<String, StoreDefinition> stores = new TreeMap<>();
-                source.readCommits(
-                        partition, source.getOffsets(partition).start(), 0, UnreadableRecords.SKIP, commit -> {
-                            if (commit.record().getHeader().sequence() >= firstSequence
-                                    && commit.offset() <= target.offset()) {
-                                commit.record()
-                                        .listStores()
-                                        .forEach(definition -> stores.put(definition.name(), definition));
-                                replay.applyCommit(commit);
-                            }
-                        });
-                replay.verifyState(List.copyOf(stores.values()));
+            try (TaskStore store = directory.openTask(log.getSource().getIdentity(partition))) {
+                if (target != null) {
+                    rebuildState(store, target);
+                }
                 try (OperatorSession session = new OperatorSession(log, partition)) {
                     session.requireLastCommit(last);
-                    log.updateRecovery(
-                            partition,
-                            state -> state.withReseedStart(
-                                    session.createChain(last).getNextPosition()));
-                    Reseed.commitState(session, store, last, progress);
+                    var commit = new RecoveryState.RewindCommit(
+                            session.createChain(last).getNextPosition(), target == null ? 0 : target.offset() + 1);
+                    log.updateRecovery(partition, state -> state.withRewind(commit));
+                    Reseed.commitState(session, store, last, next);
                     session.deleteEarlierRecords();
                 }
             }
         });
+    }
+
+    private void rebuildState(TaskStore store, CommittedRecord end) {
+        ChangelogSource source = log.getSource();
+        int partition = input.partition();
+        long firstSequence = end.record().getHeader().rebuildStart().sequence();
+        var replay = new ScratchReplay(
+                store, source.openChangelog(partition).partition(), end, log.getEnvironment().getScheduling());
+        // The commit of a recovery action does not list every store.
+        Map<String, StoreDefinition> stores = new TreeMap<>();
+        source.readCommits(partition, source.getOffsets(partition).start(), 0, UnreadableRecords.SKIP, commit -> {
+            if (commit.record().getHeader().sequence() >= firstSequence
+                    && commit.offset() >= startOffset
+                    && commit.offset() <= end.offset()) {
+                commit.record().listStores().forEach(definition -> stores.put(definition.name(), definition));
+                replay.applyCommit(commit);
+            }
+        });
+        replay.verifyState(List.copyOf(stores.values()));
     }
 }

@@ -16,18 +16,24 @@ import java.util.stream.Stream;
  * What the recovery of a halted task has established so far. It is part of the halt, and ends with it.
  *
  * @param stateSource empty until a step has started to commit for the task
- * @param reseedStart the rebuild start of a reseed or a rewind, by which a repeated command recognises that commit
+ * @param reseedStart the rebuild start of a reseed, by which a repeated command recognises that commit
  * @param lostImports the positions of the disks that have {@link HaltNote#IMPORT_ON_DISK}
  * @param formerTopicIds the topic IDs that a repin has replaced, as far as they are known. Empty without a repin
+ * @param lostResults the findings of the audit whose evidence the changelog no longer has
  */
 public record RecoveryState(
         List<HaltNote> notes,
         Optional<StateSource> stateSource,
         Optional<RebuildStart> reseedStart,
         List<InputPosition> lostImports,
-        Optional<SortedMap<String, UUID>> formerTopicIds) {
-    public static final RecoveryState EMPTY =
-            new RecoveryState(List.of(), Optional.empty(), Optional.empty(), List.of(), Optional.empty());
+        Optional<SortedMap<String, UUID>> formerTopicIds,
+        List<HaltCause.LostResults> lostResults,
+        Optional<RewindCommit> rewind) {
+    public static final RecoveryState EMPTY = new RecoveryState(
+            List.of(), Optional.empty(), Optional.empty(), List.of(), Optional.empty(), List.of(), Optional.empty());
+
+    /** The commit with the rebuild start {@code start} has the state that preceded the changelog offset {@code endOffset}. */
+    public record RewindCommit(RebuildStart start, long endOffset) {}
 
     /**
      * The commit whose state the log has. An operator's commits add sequence numbers and replace positions and topic
@@ -51,15 +57,15 @@ public record RecoveryState(
         List<HaltNote> next = Stream.of(HaltNote.values())
                 .filter(note -> !removed.contains(note) && (added.contains(note) || notes.contains(note)))
                 .toList();
-        return new RecoveryState(next, stateSource, reseedStart, lostImports, formerTopicIds);
+        return new RecoveryState(next, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, rewind);
     }
 
     public RecoveryState withStateSource(StateSource source) {
-        return new RecoveryState(notes, Optional.of(source), reseedStart, lostImports, formerTopicIds);
+        return new RecoveryState(notes, Optional.of(source), reseedStart, lostImports, formerTopicIds, lostResults, rewind);
     }
 
     public RecoveryState withReseedStart(RebuildStart start) {
-        return new RecoveryState(notes, stateSource, Optional.of(start), lostImports, formerTopicIds);
+        return new RecoveryState(notes, stateSource, Optional.of(start), lostImports, formerTopicIds, lostResults, rewind);
     }
 
     /** Also sets {@link HaltNote#IMPORT_ON_DISK}. */
@@ -67,11 +73,19 @@ public record RecoveryState(
         List<InputPosition> positions = Stream.concat(lostImports.stream(), Stream.of(position))
                 .distinct()
                 .toList();
-        return new RecoveryState(notes, stateSource, reseedStart, positions, formerTopicIds)
+        return new RecoveryState(notes, stateSource, reseedStart, positions, formerTopicIds, lostResults, rewind)
                 .withNotes(List.of(HaltNote.IMPORT_ON_DISK), List.of());
     }
 
     public RecoveryState withFormerTopicIds(Map<String, UUID> ids) {
-        return new RecoveryState(notes, stateSource, reseedStart, lostImports, Optional.of(new TreeMap<>(ids)));
+        return new RecoveryState(notes, stateSource, reseedStart, lostImports, Optional.of(new TreeMap<>(ids)), lostResults, rewind);
+    }
+
+    public RecoveryState withLostResults(List<HaltCause.LostResults> losses) {
+        return new RecoveryState(notes, stateSource, reseedStart, lostImports, formerTopicIds, losses, rewind);
+    }
+
+    public RecoveryState withRewind(RewindCommit commit) {
+        return new RecoveryState(notes, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, Optional.of(commit));
     }
 }

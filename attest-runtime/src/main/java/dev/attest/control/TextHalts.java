@@ -47,7 +47,7 @@ final class TextHalts {
                 findMatches(" \\[lost import at offset (\\d+), epoch (-?\\d+)]", reason)
                         .map(match -> new InputPosition(parseLong(match, 1), Integer.parseInt(match.group(2))))
                         .toList(),
-                cause instanceof HaltCause.LostTopics ? Optional.of(new TreeMap<>()) : parseFormerIds(reason));
+                cause instanceof HaltCause.LostTopics ? Optional.of(new TreeMap<>()) : parseFormerIds(reason), List.of(), Optional.empty());
         return new ControlRecord.Halt(partition, reason, cause, state);
     }
 

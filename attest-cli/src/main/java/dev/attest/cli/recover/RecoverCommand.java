@@ -173,13 +173,14 @@ public final class RecoverCommand implements Callable<Integer> {
         Recovery recovery = createRecovery(/* isPlanOnly= */ true);
         boolean isHalted = recovery.printHalts();
         describeReplacement().ifPresent(cause -> System.out.println("Do not resume: " + cause + "."));
-        if (isHalted || stateDirectory != null) {
-            System.out.println("The next steps of 'attest recover apply' (docs/runbook.md):");
-            try {
-                applyDefaultPlan(recovery, /* isPlanOnly= */ true);
-            } catch (IllegalStateException e) {
-                System.out.println(e.getMessage());
-            }
+        System.out.println("The next steps of 'attest recover apply' (docs/runbook.md):");
+        try {
+            applyDefaultPlan(recovery, /* isPlanOnly= */ true);
+            recovery.printSummary();
+            isHalted |= recovery.hasSteps();
+        } catch (IllegalStateException e) {
+            System.out.println(e.getMessage());
+            isHalted = true;
         }
         try (RecordActions records = new RecordActions(connection, true)) {
             return records.printFailures() || isHalted;
