@@ -85,7 +85,7 @@ final class StateOrder {
                 commit.rebuildStart().sequence(),
                 offsets,
                 topicIds,
-                Optional.ofNullable(commit.progress().findField(Timeline.FIELD)));
+                Optional.ofNullable(commit.progress().findField(Timeline.FIELD)), Optional.of(commit.sessionId()));
     }
 
     /** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */
@@ -185,14 +185,13 @@ final class StateOrder {
     private Order compareSequences() {
         int direction = diskSource.sequence() < loggedSource.sequence() ? -1 : 1;
         // A claim offset beyond the end of the control topic is of a former one.
-        boolean isDiskClaimFormer = diskSource.claimOffset() >= log.getControl().getPosition();
-        boolean isLoggedClaimFormer =
-                loggedSource.claimOffset() >= log.getControl().getPosition();
-        boolean hasDecreasingClaim = direction * Long.compare(diskSource.claimOffset(), loggedSource.claimOffset()) < 0;
-        boolean hasClaimConflict = (isDiskClaimFormer || isLoggedClaimFormer)
-                // With equal progress, only the order of the claims can exclude a lost fork.
-                ? hasEqualProgress && (hasDecreasingClaim || isDiskClaimFormer != isLoggedClaimFormer)
-                : hasDecreasingClaim;
+        boolean hasFormerClaim = Math.max(diskSource.claimOffset(), loggedSource.claimOffset())
+                >= log.getControl().getPosition();
+        // A recreated control topic reuses offsets, so with equal progress only a common writer excludes a lost fork.
+        boolean hasClaimConflict = hasEqualProgress
+                ? diskSource.claimOffset() != loggedSource.claimOffset()
+                        || !diskSource.sessionId().equals(loggedSource.sessionId())
+                : !hasFormerClaim && direction * Long.compare(diskSource.claimOffset(), loggedSource.claimOffset()) < 0;
         if (hasClaimConflict
                 || direction * Long.compare(diskSource.rebuildSequence(), loggedSource.rebuildSequence()) < 0) {
             return Order.UNKNOWN;

@@ -58,10 +58,9 @@ public record HangingTransaction(TopicPartition partition, long startOffset, Tra
                 new HaltCause.OpenTransaction(
                         partition.topic(), partition.partition(), startOffset, id.producerId(), id.producerEpoch()),
                 partition + " has lost the marker of the transaction at offset " + startOffset
-                        + ", which no coordinator will end. End it with " + formatAbortCommand(partition, startOffset)
+                        + ", which no coordinator will end. 'attest recover apply' ends it"
                         + (partition.equals(changelog)
-                                ? ", run 'attest recover complete-transaction', then 'set-aside' on each disk, and then resume the task"
-                                : ", and resume the task. " + changelog
-                                        + " lacks its commit, so the task writes those results again"));
+                                ? ", and so does 'attest recover complete-transaction'"
+                                : ". " + changelog + " lacks its commit, so the task writes those results again"));
     }
 }

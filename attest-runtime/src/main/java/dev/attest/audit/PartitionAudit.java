@@ -183,7 +183,7 @@ final class PartitionAudit {
     Optional<String> describeBlock() {
         return Optional.ofNullable(blockedMs >= MIN_BLOCK_MS ? lastState : null)
                 .map(state -> "an open transaction blocks the readers of " + partition
-                        + ". If 'kafka-transactions find-hanging' lists it, end it with "
+                        + ". 'attest recover apply' ends it if it is this application's. Otherwise, if 'kafka-transactions find-hanging' lists it, end it with "
                         + HangingTransaction.formatAbortCommand(partition, state.stableOffset()));
     }
 }

@@ -51,7 +51,7 @@ public record RecoveryState(
             long rebuildSequence,
             SortedMap<String, Long> offsets,
             SortedMap<String, UUID> topicIds,
-            Optional<Timeline> timeline) {}
+            Optional<Timeline> timeline, Optional<UUID> sessionId) {}
 
     public RecoveryState withNotes(Collection<HaltNote> added, Collection<HaltNote> removed) {
         List<HaltNote> next = Stream.of(HaltNote.values())

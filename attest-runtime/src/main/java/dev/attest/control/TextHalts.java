@@ -94,7 +94,7 @@ final class TextHalts {
                 parseLong(match, 5),
                 offsets,
                 topicIds,
-                Optional.empty());
+                Optional.empty(), Optional.empty());
     }
 
     private static Optional<SortedMap<String, UUID>> parseFormerIds(String reason) {

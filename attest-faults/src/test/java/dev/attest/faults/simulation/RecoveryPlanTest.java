@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.recovery.ResultPolicy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -183,6 +184,115 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         acceptLoss(Loss.Kind.MISSING_RESULTS, inputOffset, inputOffset + 1);
 
         assertNextTotal(100);
+    }
+
+    @Test
+    void lostResultsOfATaskThatIsNotHaltedYetAreWrittenAgain() {
+        long outputOffset = output.getOffsets().end();
+        List<String> lost = processPayment("lost", 1);
+        output.truncateTo(outputOffset);
+
+        runWithCrashes(Recovery::resumeTasks);
+
+        assertThat(runWorker()).isEqualTo(lost);
+        assertNextTotal(101);
+    }
+
+    @Test
+    void healthyApplicationHasAnEmptyPlan() {
+        processPayment("first", 1);
+        List<Long> endOffsets = listEndOffsets();
+
+        assertThat(createProcess().runCommand(acceptedHashes, recovery -> {
+                    assertThat(recovery.recoverDisk(StateDisk.DIRECTORY)).isTrue();
+                    recovery.resumeTasks();
+                }))
+                .isTrue();
+
+        assertThat(listEndOffsets()).isEqualTo(endOffsets);
+    }
+
+    @Test
+    void dryRunRestoresNoMarker() {
+        processPayment("first", 1);
+        var unused = output.loseLastMarker();
+        publishHalt();
+        List<Long> endOffsets = listEndOffsets();
+
+        Recovery recovery = new Recovery(createProcess(), Set.of(), List.of(), ResultPolicy.EXACT, /* isDryRun= */ true);
+        recovery.apply(RecoveryTestBase::resumeTask);
+        runFor(1_000);
+
+        assertThat(recovery.hasSteps()).isTrue();
+        assertThat(listEndOffsets()).isEqualTo(endOffsets);
+    }
+
+    @Test
+    void lostResultsAreWrittenAgainAfterAReseed() {
+        List<String> expected = loseResultBeforeALaterOne();
+        runAction(RecoveryTestBase::reseedTask);
+
+        acceptedHashes.add(requireAcceptance().computeHash());
+        runWithCrashes(Recovery::resumeTasks);
+
+        assertThat(runWorker()).isEqualTo(expected);
+    }
+
+    @Test
+    void lostResultsArePrintedAfterTheChangelogIsRecreated() {
+        long inputOffset = getInputEnd();
+        loseResultBeforeALaterOne();
+        recreateTopic(changelog.getName().topic());
+        runWithCrashes(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+
+        acceptLoss(Loss.Kind.MISSING_RESULTS, inputOffset, inputOffset + 1);
+
+        assertNextTotal(111);
+    }
+
+    @Test
+    void resultsFromBeforeAReseedAreStillAudited() {
+        long outputOffset = output.getOffsets().end();
+        processPayment("first", 1);
+        publishHalt();
+        runAction(RecoveryTestBase::reseedTask);
+        runAction(RecoveryTestBase::resumeTask);
+
+        output.truncateTo(outputOffset);
+
+        runUntilHalt(HaltCause.LostResults.class);
+    }
+
+    @Test
+    void rewindThatMovesImportedIdsBeforeAPaymentIsPrinted() {
+        long outputOffset = output.getOffsets().end();
+        processPayment("lost", 1);
+        importId("lost", streamTimeMs);
+        runWorker();
+        output.truncateTo(outputOffset);
+
+        assertThat(requireAcceptance().losses()).extracting(Loss::kind).containsExactly(Loss.Kind.INCOMPLETE_STATE);
+    }
+
+    @Test
+    void lostCommitsThatOnlyTheResultsShowAreReplayed() {
+        StateDisk older = machine.getDisk().copy(2);
+        long groupEnd = environment.cluster().getOffsetLog().getEndOffset();
+        processPayment("first", 1);
+        changelog.truncateTo(keptEndOffset);
+        environment.cluster().getOffsetLog().truncateTo(groupEnd);
+        machine.replaceDisk(older);
+        publishHalt();
+
+        runWithCrashes(Recovery::resumeTasks);
+
+        assertNextTotal(101);
+    }
+
+    private List<Long> listEndOffsets() {
+        return environment.cluster().listPartitions().stream()
+                .map(partition -> partition.getOffsets().end())
+                .toList();
     }
 
     /** Returns both results. Another producer refills the lost offsets, so that the owner commits again before its audit. */

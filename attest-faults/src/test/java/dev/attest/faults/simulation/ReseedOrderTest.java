@@ -165,6 +165,13 @@ class ReseedOrderTest extends RecoveryTestBase {
         assertRefusalUntilSelection(staleDisk, isNewestFirst);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Tag(WITHOUT_TIMELINES)
+    void lostForkWithoutATimelineDoesNotReplaceTheCurrentOne(boolean isNewestFirst) {
+        lostForkDoesNotReplaceTheCurrentOneAfterItsClaimOffsetIsReused(isNewestFirst);
+    }
+
     /** Returns the disk of a lost tail, which has the current disk's positions and a higher sequence number. */
     private StateDisk commitVersionsToTwoForks(boolean losesControlTopic) {
         if (losesControlTopic) {
