@@ -16,4 +16,10 @@ Only the claim offsets distinguish them, and those of a lost control topic were 
 
 **Tests.** `#lostForkDoesNotReplaceTheCurrentOneWithoutTheControlTopic` and `#forksWithClaimsOfTwoControlTopicsAreRefused`. They compare an attribute of the state, and no results.
 
-**Open.** The control topic is lost between the two forks, the current fork has the lower claim offset and sequence number, and the new control topic grows beyond both claims: `#lostForkDoesNotReplaceTheCurrentOneAfterItsClaimOffsetIsReused`. The two headers then equal those of one history after a failover. Distinguishing them needs the control topic's ID in each commit, which was not tried.
+## Reused claim offsets
+
+If the new control topic grew beyond both claims, the two headers equalled those of one history after a failover, and the lost fork won.
+
+**Fix.** From feature level 4 on, each commit has a timeline with its ancestors, which orders two states or shows that they are unrelated. Without one, states with equal progress have an order only if one session wrote both under one claim. That replaces the rule above.
+
+**Tests.** `#lostForkDoesNotReplaceTheCurrentOneAfterItsClaimOffsetIsReused` and `#lostForkWithoutATimelineDoesNotReplaceTheCurrentOne`.

@@ -18,4 +18,19 @@ An independent tester of the operator's tools restored a backup, let the new app
 
 **Tests.** `RestoreLimitsIT#replacedApplicationWithoutItsControlTopicRepeatsNoResultOfAResetSuccessor` and `RestoreSuccessionIT#resumeWithAKeyHashOutputIsRefusedAfterALostControlTopic`.
 
-**Open.** The successor's imports, and its results that are in another output or have expired, leave no record after both deletions. The topics then equal those of an application that was never replaced, so no check can refuse only this case: `RestoreSuccessionIT#importOfAResetSuccessorIsNoticedAfterALostControlTopic`. `repin` also misses results that a third application's follow in every partition, and finds no output in commits of feature level 1.
+## The successor left no result
+
+Its imports, and its results that are in another output or have expired, left no record after both deletions. That was first taken for undecidable, but the predecessor's changelog survives them.
+
+**Fix.** The fence and `reset` also append the halt to each changelog partition (`HaltCopies`), and `repin` restores it. An operator's commit appends it again, and the resume ends it. `reset` finds its predecessors in its own control topic, so theirs can be lost before it too. Asking for an acceptance after every loss of the control topic would need no record, but would teach operators to accept.
+
+**Test.** `RestoreSuccessionIT#importOfAResetSuccessorIsNoticedAfterALostControlTopic`.
+
+### What no evidence can show
+
+| History | Right action |
+| --- | --- |
+| An application was replaced, and the successor imported rows and was reset. Then the first one lost its control topic and its changelog, and is recovered from its disks | Refuse |
+| It was never replaced, and lost the same topics | Continue |
+
+Every topic that had a record of the successor is deleted, and the disks date from before the cut-over. Its results are still compared, so only its imports and its results in another output are missed. `reset` could leave a topic behind, but its purpose is to delete them all. A cut-over and a reset that both used the command of 0.3.0 have no copy either.

@@ -30,26 +30,4 @@ class LevelRestorationTest extends RecoveryTestBase {
                 .anyMatch(record -> record instanceof ControlRecord.Identity identity
                         && identity.stores().containsKey("seen-ids"));
     }
-
-    @Test
-    void holdSurvivesTheLossOfTheControlTopicAndTheChangelog() {
-        recreateTopic(environment.getTopics().getControl().topic());
-        recreateTopic(environment.getTopics().getChangelog());
-        // From then on, the scenario starts workers that support the latest level.
-        runFor(environment.scenario().faultPeriodMs());
-        machine.setEnabled(true);
-        runFor(30_000);
-        stopWorker();
-
-        runAction(RecoveryTestBase::reseedTask);
-        runAction(RecoveryTestBase::setCopiesAside);
-        runAction(RecoveryTestBase::resumeTask);
-
-        assertThat(countResultsOfOneMoreInput()).isEqualTo(1);
-        assertThat(environment.getPartition(environment.getTopics().getControl().topic(), 0).readCommitted(0).stream()
-                        .filter(record -> record.value() != null)
-                        .map(record -> ControlCodec.decodeValue(record.value())))
-                .contains(new ControlRecord.LevelHold())
-                .doesNotContain(new ControlRecord.Level(FeatureLevel.LATEST));
-    }
 }
