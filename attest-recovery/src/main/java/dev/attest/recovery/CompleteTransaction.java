@@ -1,5 +1,8 @@
 package dev.attest.recovery;
 
+import java.util.stream.Collectors;
+import java.util.UUID;
+import java.util.Set;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.Tear;
 import dev.attest.control.HaltCause;
@@ -59,19 +62,40 @@ public final class CompleteTransaction {
         }
     }
 
-    /** Returns the partitions of the changelog and of the outputs that can have a hanging transaction, the changelog's first. */
-    private static List<TopicPartition> listUnstablePartitions(DamagedLog log) {
-        Map<TopicPartition, CompletableFuture<Boolean>> checks = new LinkedHashMap<>();
+    /**
+     * Fences the sessions of killed workers that hold a last stable offset. Until its last transaction ends, nothing shows
+     * whether an earlier one of such a session is hanging. The session of a halted task can be another command's.
+     */
+    static void fenceOpenWriters(DamagedLog log) {
+        Set<UUID> excludedIds = log.selectHalted(List.of()).stream()
+                .flatMap(task -> log.getControl().getTask(task).claims().stream())
+                .map(claim -> claim.value().sessionId())
+                .collect(Collectors.toSet());
+        streamPartitions(log).map(log::findFirstOpenProducer).toList().stream()
+                .flatMap(request -> log.waitForResult("the first open transaction of a partition", request).stream())
+                .distinct()
+                .flatMap(id -> log.waitForResult("the transaction coordinators", log.getSource().getLog().findSessionId(id)).stream())
+                .filter(id -> !excludedIds.contains(id))
+                .forEach(log::requireFencedSession);
+    }
+
+    /** Returns the partitions of the changelog, and then those of every topic that is not internal. */
+    private static Stream<TopicPartition> streamPartitions(DamagedLog log) {
         List<String> internal =
                 Topics.createInternal(log.getTopics().applicationId()).listAll();
-        Stream.concat(
+        return Stream.concat(
                         Stream.of(log.getTopics().getChangelog()),
                         log.getDescription().topics().keySet().stream()
                                 .filter(topic -> !internal.contains(topic))
                                 .sorted())
                 .flatMap(topic -> IntStream.range(0, log.getPartitionCount(topic))
-                        .mapToObj(index -> new TopicPartition(topic, index)))
-                .forEach(partition -> checks.put(partition, log.mayHaveHangingTransaction(partition)));
+                        .mapToObj(index -> new TopicPartition(topic, index)));
+    }
+
+    /** Returns the partitions that can have a hanging transaction, the changelog's first. */
+    private static List<TopicPartition> listUnstablePartitions(DamagedLog log) {
+        Map<TopicPartition, CompletableFuture<Boolean>> checks = new LinkedHashMap<>();
+        streamPartitions(log).forEach(partition -> checks.put(partition, log.mayHaveHangingTransaction(partition)));
         return checks.entrySet().stream()
                 .filter(check -> log.waitForResult("the first open transaction of " + check.getKey(), check.getValue()))
                 .map(Map.Entry::getKey)

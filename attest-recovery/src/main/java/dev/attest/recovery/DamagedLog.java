@@ -78,6 +78,7 @@ public final class DamagedLog implements AutoCloseable {
     private final Map<Path, StateDirectory> lockedDirectories = new HashMap<>();
     private final Set<String> printedLines = new HashSet<>();
     private final SortedMap<Integer, OperatorSession.Repair> unfencedTasks = new TreeMap<>();
+    private final Set<Integer> untornTasks = new HashSet<>();
     private final Set<UUID> unfencedSessionIds = new LinkedHashSet<>();
     private final Set<UUID> fencedSessionIds = new HashSet<>();
     private Plan.Builder plan = new Plan.Builder();
@@ -315,7 +316,7 @@ public final class DamagedLog implements AutoCloseable {
     CommitHeader findFinalCommit(int partition, OperatorSession.Repair repair) {
         requireReadable(new TopicPartition(topics.getChangelog(), partition));
         boolean isFenced = isFenced(partition);
-        if (!isFenced && findCause(partition) != null) {
+        if (findCause(partition) != null && (!isFenced || (repair != OperatorSession.Repair.NONE && hasUnrepairedTear(partition)))) {
             unfencedTasks.put(partition, repair);
         }
         CommitHeader last = findLastCommit(
@@ -323,6 +324,14 @@ public final class DamagedLog implements AutoCloseable {
         // The hash of a commit covers its timeline.
         addObservation("last commit of task " + partition, last == null ? CommitHash.NONE : last.hash());
         return last;
+    }
+
+    /** A fenced task gets no new tear, so one check without a finding suffices. */
+    private boolean hasUnrepairedTear(int partition) {
+        if (!untornTasks.contains(partition) && findTear(partition, source.getOffsets(partition).end()) == null) {
+            untornTasks.add(partition);
+        }
+        return !untornTasks.contains(partition);
     }
 
     <T> T runAudit(Function<EvidenceReader, CompletableFuture<T>> audit) {
@@ -374,16 +383,21 @@ public final class DamagedLog implements AutoCloseable {
     /** Gives false if no transaction is open, or a coordinator will end the first one, for which the audit would wait. */
     CompletableFuture<Boolean> mayHaveHangingTransaction(TopicPartition partition) {
         Log log = source.getLog();
+        return findFirstOpenProducer(partition).thenCompose(found -> found.map(producerId -> log.isSessionProducer(producerId)
+                            .thenCompose(isKnown -> isKnown ? log.hasWrittenAllMarkers(producerId) : completedFuture(true)))
+                .orElseGet(() -> completedFuture(false)));
+    }
+
+    /** Gives the producer ID of the transaction that holds the last stable offset. */
+    CompletableFuture<Optional<Long>> findFirstOpenProducer(TopicPartition partition) {
+        Log log = source.getLog();
         return log.getStableOffset(partition)
                 .thenCompose(offset -> log.readBatches(partition, offset, 1))
-                .thenCompose(page -> {
-                    if (page.batches().isEmpty() || page.batches().get(0).kind() != BatchHeader.Kind.TRANSACTIONAL) {
-                        return completedFuture(false);
-                    }
-                    long producerId = page.batches().get(0).producerId();
-                    return log.isSessionProducer(producerId)
-                            .thenCompose(isKnown -> isKnown ? log.hasWrittenAllMarkers(producerId) : completedFuture(true));
-                });
+                .thenApply(page -> page.batches().stream()
+                        .limit(1)
+                        .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL)
+                        .map(BatchHeader::producerId)
+                        .findFirst());
     }
 
     List<Long> listProducerIds(int task) {
@@ -463,7 +477,11 @@ public final class DamagedLog implements AutoCloseable {
     void requireFencedSessions(int partition) {
         control.getTask(partition)
                 .claims()
-                .forEach(claim -> unfencedSessionIds.add(claim.value().sessionId()));
+                .forEach(claim -> requireFencedSession(claim.value().sessionId()));
+    }
+
+    void requireFencedSession(UUID sessionId) {
+        unfencedSessionIds.add(sessionId);
     }
 
     boolean isNamedAction() {

@@ -46,7 +46,7 @@ final class PositionPlan {
         progress = FormerPositions.getProgress(log, partition, last);
         hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                || LostCommits.hasLostReceipt(log, partition);
+                || LostCommits.findEvidence(log.getSource(), log.getControl(), log.getDescription(), partition, log.isFenced(partition)).describeLoss() != null;
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
         wasMoved = log.hasNote(partition, HaltNote.MOVED);
     }
@@ -165,16 +165,14 @@ final class PositionPlan {
         progress = TableLoad.setAccepted(progress, topic, isAccepted);
     }
 
-    /** If the task has halted because an output has lost results, returns to the state before them or accepts their loss. */
+    /** If an output has lost results, returns to the state before them or accepts their loss. */
     void resolveLostResults() {
-        if (log.findCause(partition) instanceof HaltCause.LostResults cause) {
-            // A repeated command finds the rewind complete.
-            if (!log.getRecovery(partition).reseedStart().equals(Optional.of(last.rebuildStart()))) {
-                rewind = new ResultRewrite(log, partition, cause, progress).planRewind(policy);
-                progress = rewind == null ? progress : rewind.getProgress();
-                // The results that remain after the lost ones must not be replayed.
-                isMoved |= rewind != null;
-            }
+        Rewind found = new ResultRewrite(log, partition, last, progress).planRewind(policy);
+        if (found != null) {
+            rewind = found;
+            progress = found.getProgress();
+            // The results that remain after the lost ones must not be replayed.
+            isMoved = true;
         }
     }
 
@@ -717,6 +715,7 @@ final class PositionPlan {
             new AddedInputIds(log, partition, last).recordCurrentIds(progress);
             return;
         }
+        planned.checkImportOrder(progress, policy);
         log.addStep(
                 "rewind the state of task " + partition + " to input " + DamagedLog.formatPositions(progress)
                         + ", so that it processes the later input again",

@@ -1,6 +1,6 @@
 package dev.attest.recovery;
 
-import dev.attest.store.TaskInspector;
+import dev.attest.store.engine.TaskInspector;
 import dev.attest.plan.RefusalException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,9 +76,10 @@ public final class Recovery {
                 .flatMap(task -> Stream.ofNullable(inspector.inspectTask(task).content()))
                 .forEach(content -> diskTopics.addAll(DamagedLog.listTopics(content.commit().header().progress())));
         AtomicBoolean isComplete = new AtomicBoolean(true);
-        repairTopics();
+        boolean areStopped = areWorkersStopped();
+        repairTopics(tasks::contains, areStopped);
         runDefaultAction(log -> Reseed.haltOrphanedTasks(log, tasks, directory));
-        haltDamagedTasks(tasks::contains, areWorkersStopped());
+        haltDamagedTasks(tasks::contains, areStopped);
         runOnHalted(tasks::contains, CompleteTransaction::repairTears);
         runOnHalted(tasks::contains, (log, halted) -> Reseed.writeMissingStates(log, halted, directory, policy));
         runOnHalted(tasks::contains, (log, halted) -> Reseed.writeLastCopies(log, halted, directory, policy));
@@ -88,8 +89,8 @@ public final class Recovery {
 
     /** Continues every halted task from the state in its changelog. If no worker runs, it first checks all tasks, and afterwards the resumed ones. */
     public void resumeTasks() {
-        repairTopics();
         boolean areStopped = areWorkersStopped();
+        repairTopics(this::isSelected, areStopped);
         List<Integer> halted = haltDamagedTasks(this::isSelected, areStopped);
         for (int resumeCount = 0; !halted.isEmpty() && !hasEndedDryRun(); resumeCount++) {
             if (resumeCount == MAX_RESUME_COUNT) {
@@ -131,8 +132,11 @@ public final class Recovery {
     }
 
     /** Makes every partition readable, and pins the topics. */
-    private void repairTopics() {
-        runOnHalted(this::isSelected, CompleteTransaction::endHangingTransactions);
+    private void repairTopics(Predicate<Integer> isSelected, boolean areWorkersStopped) {
+        if (areWorkersStopped) {
+            runDefaultAction(CompleteTransaction::fenceOpenWriters);
+        }
+        runOnHalted(isSelected, CompleteTransaction::endHangingTransactions);
         runDefaultAction(Repin::replaceIdentity);
     }
 

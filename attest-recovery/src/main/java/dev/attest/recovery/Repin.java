@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.Definition;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
@@ -101,7 +102,7 @@ public final class Repin {
                 .toList();
         formerIds.forEach((topic, id) -> {
             Agreement agreement = log.getControl().getAgreement();
-            if (agreement != null && agreement.getDefinition().isOnlyOutput(topic) && isSameCluster && !id.equals(log.getTopicId(topic))) {
+            if (agreement != null && agreement.getDefinition().topics().get(topic) == Definition.TopicRole.OUTPUT && isSameCluster && !id.equals(log.getTopicId(topic))) {
                 log.printLine("The output " + topic + " was recreated. The repin writes none of its earlier results again.");
             }
         });

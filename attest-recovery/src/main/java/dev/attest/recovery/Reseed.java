@@ -287,7 +287,9 @@ public final class Reseed {
             log.printLine("Task " + partition + ": skipped, because " + evidence.detail());
             return;
         }
+        ControlRestoration.restoreFeatureLevel(log, partition, newest);
         boolean mayNeedRewind = isAheadOfResults
+ || !log.findLostResults(partition).isEmpty()
                 || (task != null
                         && position != null
                         && FormerPositions.isUndecided(position)

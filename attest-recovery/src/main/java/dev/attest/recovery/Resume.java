@@ -28,6 +28,7 @@ public final class Resume {
         for (int partition : partitions) {
             CommitHeader last = lastCommits.get(partition);
             checkState(log, partition, last, policy);
+            ConfirmedImports.checkState(log, partition, last, policy);
             PositionPlan plan = last == null ? null : planPositions(log, partition, last, policy);
             // A new commit follows a comparison with the results.
             if (plan == null || !plan.hasChanges()) {
@@ -35,14 +36,14 @@ public final class Resume {
             }
             if (last != null && plan != null) {
                 plan.commitPlan();
+                ResultRewrite.supersedeEvidence(log, partition);
                 deleteMirroredCommits(log, partition, last);
             }
             ControlRecord halt = log.getControl().getTask(partition).halt();
             if (halt != null) {
                 log.addStep("clear the halt of task " + partition, () -> {
-                    if (log.findCause(partition) instanceof HaltCause.LostResults) {
-                        ResultRewrite.acceptLosses(log, partition);
-                    }
+                    ConfirmedImports.supersedeEvidence(log, partition);
+                    HaltCopies.removeCopy(log, partition);
                     LostCommits.supersedeEvidence(log, partition);
                     log.readBack(log.getControlWriter().appendTombstone(halt));
                 });

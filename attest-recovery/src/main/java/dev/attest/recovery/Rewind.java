@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import java.util.SortedMap;
 import dev.attest.store.Timeline;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitPoint;
@@ -98,12 +99,19 @@ record Rewind(
                 (progress, offset) -> offset < changelogOffset);
         return found != null
                         && found.moves.isEmpty()
+                        && current.positions().keySet().stream().noneMatch(topic -> found.undoesReplay(current, topic))
                         && current.topicIds()
                                 .entrySet()
                                 .containsAll(found.getProgress().topicIds().entrySet())
                         && found.isRetained(found.rewindOtherInputs(current))
                 ? found
                 : null;
+    }
+
+    /** The results of the input that a later replay has covered can be another application's, in another output. */
+    private boolean undoesReplay(InputProgress current, String topic) {
+        HandoverState earlier = InputMoves.getHandover(progress, topic);
+        return earlier.isFinal() && earlier.endOffset() < InputMoves.getHandover(current, topic).endOffset();
     }
 
     /** A position of a former topic is out of range. */

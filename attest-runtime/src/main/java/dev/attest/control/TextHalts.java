@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.List;
 import dev.attest.control.HaltCause.InputGap;
 import dev.attest.control.RecoveryState.StateSource;
 import dev.attest.store.InputPosition;

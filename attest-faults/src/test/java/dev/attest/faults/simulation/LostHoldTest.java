@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
-import dev.attest.control.FeatureLevel;
+import dev.attest.store.FeatureLevel;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
 import dev.attest.faults.simulation.history.StateDisk;

@@ -241,6 +241,21 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
     }
 
     @Test
+    void confirmedImportThatItsTopicStillHasIsReadAgainWithoutAHalt() {
+        StateDisk older = machine.getDisk().copy(2);
+        long groupEnd = environment.cluster().getOffsetLog().getEndOffset();
+        importTotal(1_000);
+        runWorker();
+        confirmImport();
+        machine.replaceDisk(older);
+        environment.cluster().getOffsetLog().truncateTo(groupEnd);
+        changelog.loseTail(keptEndOffset);
+        runWorker();
+
+        assertNextTotal(1_100);
+    }
+
+    @Test
     void diskWithAConfirmedImportIsReseededWithoutALoss() {
         importTotal(1_000);
         runWorker();

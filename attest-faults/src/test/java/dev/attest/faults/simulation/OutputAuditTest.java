@@ -324,7 +324,7 @@ class OutputAuditTest extends LoadedFleetTestBase {
         runFor(20_000);
 
         assertThat(fleet.listCopies(0).get(0).verdict().reason())
-                .contains(getOutput().getName() + " has lost the marker", "--start-offset " + outputEnd);
+                .contains(getOutput().getName() + " has lost the marker", "at offset " + outputEnd, "recover apply");
         abortTransaction.run();
         clearHalt();
         assertThat(getOutput().readCommitted(outputEnd)).hasSize(1);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
@@ -42,13 +41,11 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
     }
 
     @Test
-    @KnownBug("results of the first commit")
     void resultsOfTheFirstCommitAreWrittenAgain() {
         List<String> lost = readResults(0);
         output.truncateTo(0);
         runUntilHalt(HaltCause.LostResults.class);
 
-        acceptedHashes.add(requireAcceptance().computeHash());
         runWithCrashes(Recovery::resumeTasks);
 
         assertThat(runWorker()).as("results of the first commit").isEqualTo(lost);

@@ -1,8 +1,6 @@
 package dev.attest.faults.simulation;
 
 import dev.attest.payments.Payments;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -242,9 +240,8 @@ class RestoreSimulationTest {
                 .anyMatch(result -> result.contains("\"total_minor\":1101,"));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void confirmedImportThatTheChangelogHasLostGivesNoWrongTotal(boolean isImportTopicLost) {
+    @Test
+    void confirmedImportThatTheChangelogHasLostGivesNoWrongTotal() {
         exportFirstPayment();
         var changelog = fixture.listPartitions("old-changelog").get(0);
         var imports = fixture.listPartitions(Payments.IMPORTS.resolveName("old")).get(0);
@@ -255,18 +252,14 @@ class RestoreSimulationTest {
         old.replaceDisk();
         changelog.truncateTo(changelogEnd);
         fixture.cluster.getOffsetLog().truncateTo(groupEnd);
-        imports.truncateTo(isImportTopicLost ? importEnd : imports.getOffsets().end());
+        imports.truncateTo(importEnd);
 
         old.restartWorker(MigrationFixture.WINDOW);
         fixture.scheduler.runFor(30_000);
         sendPayment("next", 1, START_MS);
 
-        if (isImportTopicLost) {
-            assertThat(fixture.readResults("output", 2)).hasSize(1);
-            assertThat(old.readHalts().get(0)).contains("that topic has lost those records");
-        } else {
-            assertThat(fixture.readResults("output", 2).get(1)).contains("\"total_minor\":1101,");
-        }
+        assertThat(fixture.readResults("output", 2)).hasSize(1);
+        assertThat(old.readHalts().get(0)).contains("that topic has lost those records");
     }
 
     private void exportFirstPayment() {

@@ -425,7 +425,7 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertThat(getOutput().readCommitted(0)).isEmpty();
 
         runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
-        runAction(TornTransactionTest::resumeTask);
+        runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.REPEAT));
         producer.appendToAll();
         runFor(RECOVERY_DURATION_MS);
 
