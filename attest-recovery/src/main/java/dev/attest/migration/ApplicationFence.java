@@ -1,13 +1,12 @@
 package dev.attest.migration;
 
-import dev.attest.recovery.HaltCopies;
-import java.util.function.IntPredicate;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.HaltNote;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.recovery.HaltCopies;
 import dev.attest.runtime.BlockingScheduling;
 import java.util.EnumSet;
 import java.util.Objects;
@@ -16,6 +15,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;

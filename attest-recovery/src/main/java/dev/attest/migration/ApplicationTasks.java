@@ -1,23 +1,22 @@
 package dev.attest.migration;
 
-import dev.attest.runtime.Request;
-import dev.attest.runtime.BlockingScheduling;
-import org.apache.kafka.common.TopicPartition;
-import dev.attest.log.Topics;
-import dev.attest.store.InputPosition;
-import dev.attest.control.ControlWriter;
-import dev.attest.control.ControlRecord;
-import java.util.ArrayList;
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.log.Log;
+import dev.attest.log.Topics;
 import dev.attest.payments.ImportLedger;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.Request;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.engine.KeyValueReplay;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +27,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Sends records to the tasks of one application, and reads their effect from its changelog. */
@@ -157,7 +157,8 @@ public final class ApplicationTasks implements AutoCloseable {
                 .map(record -> new Request<>("append to " + control, scheduling, () -> writer.append(record)))
                 .toList();
         scheduling.waitUntil(
-                "an append to " + control, () -> appends.stream().filter(Request::poll).count() == appends.size());
+                "an append to " + control,
+                () -> appends.stream().filter(Request::poll).count() == appends.size());
         // An owner that has followed an earlier loss has not read those records.
         List<InputProgress> laterCommits = readLastProgress();
         for (ControlRecord.ConfirmedPosition record : confirmed) {

@@ -1,13 +1,13 @@
 package dev.attest.migration;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltNote;
 import dev.attest.log.Log;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,7 +34,9 @@ record ResetNotes(Cluster cluster, Applications applications, String application
         // An earlier reset can have deleted a record of the succession.
         boolean isPredecessor = isRecorded
                 || successorIds.contains(applicationId)
-                || (other.filter(metadata -> own.findOutputTopic().filter(metadata::usesTopic).isPresent()
+                || (other.filter(metadata -> own.findOutputTopic()
+                                                .filter(metadata::usesTopic)
+                                                .isPresent()
                                         && own.streamInputTopics().anyMatch(metadata::usesTopic))
                                 .isPresent()
                         && !applications.listSuccessors(applicationId).contains(id));
@@ -51,8 +53,8 @@ record ResetNotes(Cluster cluster, Applications applications, String application
             notes.add(HaltNote.IMPORTS_RESET);
         }
         notes.addAll(Set.of(HaltNote.DIVERGED, HaltNote.REPLACED));
-        List<ControlRecord.Halt> halts =
-                other.map(metadata -> listHalts(id, metadata, HaltNote.REPLACED)).orElse(List.of());
+        List<ControlRecord.Halt> halts = other.map(metadata -> listHalts(id, metadata, HaltNote.REPLACED))
+                .orElse(List.of());
         Set<Integer> haltedTasks =
                 halts.stream().map(ControlRecord.Halt::partition).collect(Collectors.toSet());
         if (other.isEmpty() || !halts.isEmpty()) {

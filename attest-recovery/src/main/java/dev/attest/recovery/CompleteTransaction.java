@@ -1,8 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.stream.Collectors;
-import java.util.UUID;
-import java.util.Set;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.Tear;
 import dev.attest.control.HaltCause;
@@ -12,7 +9,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -74,7 +74,12 @@ public final class CompleteTransaction {
         streamPartitions(log).map(log::findFirstOpenProducer).toList().stream()
                 .flatMap(request -> log.waitForResult("the first open transaction of a partition", request).stream())
                 .distinct()
-                .flatMap(id -> log.waitForResult("the transaction coordinators", log.getSource().getLog().findSessionId(id)).stream())
+                .flatMap(
+                        id -> log
+                                .waitForResult(
+                                        "the transaction coordinators",
+                                        log.getSource().getLog().findSessionId(id))
+                                .stream())
                 .filter(id -> !excludedIds.contains(id))
                 .forEach(log::requireFencedSession);
     }

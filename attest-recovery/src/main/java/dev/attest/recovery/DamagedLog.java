@@ -1,11 +1,7 @@
 package dev.attest.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import dev.attest.execution.OutputPartitionCounts;
-import java.util.TreeSet;
-import java.util.ArrayList;
-import java.util.function.Supplier;
-import java.util.Objects;
+
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.LostResults;
@@ -25,6 +21,7 @@ import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
 import dev.attest.control.RecoveryState;
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -42,20 +39,24 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -316,7 +317,8 @@ public final class DamagedLog implements AutoCloseable {
     CommitHeader findFinalCommit(int partition, OperatorSession.Repair repair) {
         requireReadable(new TopicPartition(topics.getChangelog(), partition));
         boolean isFenced = isFenced(partition);
-        if (findCause(partition) != null && (!isFenced || (repair != OperatorSession.Repair.NONE && hasUnrepairedTear(partition)))) {
+        if (findCause(partition) != null
+                && (!isFenced || (repair != OperatorSession.Repair.NONE && hasRepairableTear(partition)))) {
             unfencedTasks.put(partition, repair);
         }
         CommitHeader last = findLastCommit(
@@ -327,11 +329,14 @@ public final class DamagedLog implements AutoCloseable {
     }
 
     /** A fenced task gets no new tear, so one check without a finding suffices. */
-    private boolean hasUnrepairedTear(int partition) {
-        if (!untornTasks.contains(partition) && findTear(partition, source.getOffsets(partition).end()) == null) {
+    private boolean hasRepairableTear(int partition) {
+        Tear tear = untornTasks.contains(partition)
+                ? null
+                : findTear(partition, source.getOffsets(partition).end());
+        if (tear == null) {
             untornTasks.add(partition);
         }
-        return !untornTasks.contains(partition);
+        return tear != null && tear.losses().isEmpty();
     }
 
     <T> T runAudit(Function<EvidenceReader, CompletableFuture<T>> audit) {
@@ -360,7 +365,9 @@ public final class DamagedLog implements AutoCloseable {
     List<LostResults> auditResults(int partition, boolean restoresMarkers) {
         long endOffset = fetchStableOffset(new TopicPartition(topics.getChangelog(), partition));
         return auditHistory(
-                partition, endOffset, history -> OutputAudit.findLosses(source.getLog(), history, description, restoresMarkers));
+                partition,
+                endOffset,
+                history -> OutputAudit.findLosses(source.getLog(), history, description, restoresMarkers));
     }
 
     @Nullable
@@ -383,9 +390,11 @@ public final class DamagedLog implements AutoCloseable {
     /** Gives false if no transaction is open, or a coordinator will end the first one, for which the audit would wait. */
     CompletableFuture<Boolean> mayHaveHangingTransaction(TopicPartition partition) {
         Log log = source.getLog();
-        return findFirstOpenProducer(partition).thenCompose(found -> found.map(producerId -> log.isSessionProducer(producerId)
-                            .thenCompose(isKnown -> isKnown ? log.hasWrittenAllMarkers(producerId) : completedFuture(true)))
-                .orElseGet(() -> completedFuture(false)));
+        return findFirstOpenProducer(partition)
+                .thenCompose(found -> found.map(producerId -> log.isSessionProducer(producerId)
+                                .thenCompose(isKnown ->
+                                        isKnown ? log.hasWrittenAllMarkers(producerId) : completedFuture(true)))
+                        .orElseGet(() -> completedFuture(false)));
     }
 
     /** Gives the producer ID of the transaction that holds the last stable offset. */
@@ -505,9 +514,9 @@ public final class DamagedLog implements AutoCloseable {
     /** Adds a step that halts a task. One that is already halted keeps its reason, and gets only the notes of {@code halt}. */
     void addHalt(ControlRecord.Halt halt) {
         int task = halt.partition();
-        Supplier<ControlRecord.Halt> merge = () -> Objects.requireNonNullElse(
-                        control.getTask(task).halt(), halt)
-                .withNotes(halt.recovery().notes());
+        Supplier<ControlRecord.Halt> merge =
+                () -> Objects.requireNonNullElse(control.getTask(task).halt(), halt)
+                        .withNotes(halt.recovery().notes());
         if (!merge.get().equals(control.getTask(task).halt())) {
             addStep(
                     "halt task " + task + ": " + halt.reason(),

@@ -1,15 +1,15 @@
 package dev.attest.recovery;
 
-import dev.attest.store.CommittedRecord;
-import dev.attest.changelog.LogDamageException;
 import dev.attest.audit.Tear;
-import java.util.Optional;
-import dev.attest.control.HaltCause;
+import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlRecord.Halt;
+import dev.attest.control.HaltCause;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.CommittedRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Finds and prints what is halted. */
 public final class Diagnosis {

@@ -54,7 +54,8 @@ public final class HaltCopies {
         for (int task = 0; task < log.getSource().getPartitionCount(); task++) {
             Halt copy = findCopy(log, task);
             if (copy != null) {
-                log.addHalt(new Halt(task, copy.reason()).withNotes(copy.recovery().notes()));
+                log.addHalt(
+                        new Halt(task, copy.reason()).withNotes(copy.recovery().notes()));
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.stream.Stream;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
@@ -15,12 +14,12 @@ import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;

@@ -2,12 +2,11 @@ package dev.attest.recovery;
 
 import dev.attest.audit.ConfirmedPositionCheck;
 import dev.attest.audit.EvidenceReader;
-import java.util.Optional;
-import dev.attest.control.HaltCause;
-import dev.attest.control.ControlRecord.Halt;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.Agreement;
+import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlView;
+import dev.attest.control.HaltCause;
 import dev.attest.execution.TableFreshness;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
@@ -18,6 +17,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
 import dev.attest.task.CommitSupplements;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,9 @@ public final class LogAudit implements AutoCloseable {
                                 reader -> ConfirmedPositionCheck.findLoss(
                                         reader,
                                         control.findConfirmedPosition(partition),
-                                        last == null ? InputProgress.INITIAL : last.header().progress(),
+                                        last == null
+                                                ? InputProgress.INITIAL
+                                                : last.header().progress(),
                                         description))
                         .map(LogDamageException::getMessage))
                 .orElse(null);

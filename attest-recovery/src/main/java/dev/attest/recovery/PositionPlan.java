@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
 import dev.attest.execution.HandoverState;
@@ -14,7 +13,6 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -46,7 +44,14 @@ final class PositionPlan {
         progress = FormerPositions.getProgress(log, partition, last);
         hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                || LostCommits.findEvidence(log.getSource(), log.getControl(), log.getDescription(), partition, log.isFenced(partition)).describeLoss() != null;
+                || LostCommits.findEvidence(
+                                        log.getSource(),
+                                        log.getControl(),
+                                        log.getDescription(),
+                                        partition,
+                                        log.isFenced(partition))
+                                .describeLoss()
+                        != null;
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
         wasMoved = log.hasNote(partition, HaltNote.MOVED);
     }

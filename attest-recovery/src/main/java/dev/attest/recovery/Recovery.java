@@ -1,20 +1,20 @@
 package dev.attest.recovery;
 
-import dev.attest.store.engine.TaskInspector;
-import dev.attest.plan.RefusalException;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
-import java.util.TreeSet;
 import dev.attest.plan.Plan;
 import dev.attest.plan.PlanExecutor;
 import dev.attest.plan.Planner;
+import dev.attest.plan.RefusalException;
+import dev.attest.store.engine.TaskInspector;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Plans and applies the recovery of an application. Every method blocks, can be repeated after an interruption, and throws
@@ -68,13 +68,15 @@ public final class Recovery {
      */
     public boolean recoverDisk(Path directory) {
         TaskInspector inspector = new TaskInspector(environment.getFileSystem(), directory);
-        List<Integer> tasks = inspector.listPartitions().stream().filter(this::isSelected).toList();
+        List<Integer> tasks =
+                inspector.listPartitions().stream().filter(this::isSelected).toList();
         if (tasks.isEmpty()) {
             return true;
         }
         tasks.stream()
                 .flatMap(task -> Stream.ofNullable(inspector.inspectTask(task).content()))
-                .forEach(content -> diskTopics.addAll(DamagedLog.listTopics(content.commit().header().progress())));
+                .forEach(content -> diskTopics.addAll(
+                        DamagedLog.listTopics(content.commit().header().progress())));
         AtomicBoolean isComplete = new AtomicBoolean(true);
         boolean areStopped = areWorkersStopped();
         repairTopics(tasks::contains, areStopped);

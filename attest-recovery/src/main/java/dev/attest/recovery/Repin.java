@@ -1,10 +1,10 @@
 package dev.attest.recovery;
 
-import dev.attest.control.Definition;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
+import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
@@ -102,8 +102,12 @@ public final class Repin {
                 .toList();
         formerIds.forEach((topic, id) -> {
             Agreement agreement = log.getControl().getAgreement();
-            if (agreement != null && agreement.getDefinition().topics().get(topic) == Definition.TopicRole.OUTPUT && isSameCluster && !id.equals(log.getTopicId(topic))) {
-                log.printLine("The output " + topic + " was recreated. The repin writes none of its earlier results again.");
+            if (agreement != null
+                    && agreement.getDefinition().topics().get(topic) == Definition.TopicRole.OUTPUT
+                    && isSameCluster
+                    && !id.equals(log.getTopicId(topic))) {
+                log.printLine(
+                        "The output " + topic + " was recreated. The repin writes none of its earlier results again.");
             }
         });
         // Only a halted task can be fenced, and a new commit would hide its torn transaction.
@@ -211,7 +215,8 @@ public final class Repin {
     private static boolean planHalt(DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
         String changelog = log.getTopics().getChangelog();
         CommitHeader last = log.findLastCommit(partition);
-        InputProgress progress = last == null ? InputProgress.INITIAL : markPositions(log, last, formerIds, isSameCluster);
+        InputProgress progress =
+                last == null ? InputProgress.INITIAL : markPositions(log, last, formerIds, isSameCluster);
         String reason;
         HaltCause cause = new HaltCause.Unspecified();
         boolean isRecreated = formerIds.containsKey(changelog)
@@ -258,7 +263,9 @@ public final class Repin {
                 Optional.empty(),
                 earlier.lostImports(),
                 Optional.of(ids),
-                Stream.concat(earlier.lostResults().stream(), ResultRewrite.streamCause(log, partition)).distinct().toList(),
+                Stream.concat(earlier.lostResults().stream(), ResultRewrite.streamCause(log, partition))
+                        .distinct()
+                        .toList(),
                 earlier.rewind().filter(commit -> !isRecreated));
         ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.addAppend("halt task " + partition + ": " + reason, halt);
@@ -272,11 +279,7 @@ public final class Repin {
         // A commit with a schema has topic IDs, by which the reseed marks its positions.
         if (parent != null && log.describeMissingSchema(partition) == null) {
             MoveInput.commitProgress(
-                    log,
-                    partition,
-                    parent,
-                    markPositions(log, parent, formerIds, isSameCluster),
-                    () -> {});
+                    log, partition, parent, markPositions(log, parent, formerIds, isSameCluster), () -> {});
         }
     }
 
@@ -284,7 +287,10 @@ public final class Repin {
     private static InputProgress markPositions(
             DamagedLog log, CommitHeader commit, Map<String, UUID> formerIds, boolean isSameCluster) {
         return FormerPositions.markPositions(
-                log, commit.progress(), formerIds::get, isSameCluster || (formerIds.isEmpty() && hasCurrentId(log, commit)));
+                log,
+                commit.progress(),
+                formerIds::get,
+                isSameCluster || (formerIds.isEmpty() && hasCurrentId(log, commit)));
     }
 
     private static boolean hasCurrentId(DamagedLog log, CommitHeader commit) {

@@ -289,7 +289,7 @@ public final class Reseed {
         }
         ControlRestoration.restoreFeatureLevel(log, partition, newest);
         boolean mayNeedRewind = isAheadOfResults
- || !log.findLostResults(partition).isEmpty()
+                || !log.findLostResults(partition).isEmpty()
                 || (task != null
                         && position != null
                         && FormerPositions.isUndecided(position)

@@ -1,18 +1,18 @@
 package dev.attest.recovery;
 
-import java.util.Objects;
-import dev.attest.control.RecoveryState;
-import dev.attest.store.CommitHeader;
 import dev.attest.audit.LostResults;
 import dev.attest.audit.OutputAudit;
 import dev.attest.control.Agreement;
 import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
+import dev.attest.control.RecoveryState;
 import dev.attest.plan.Loss;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +81,8 @@ final class ResultRewrite {
     }
 
     private Stream<HaltCause.LostResults> streamFindings() {
-        return losses.stream()
-                .map(loss -> (HaltCause.LostResults) loss.createException(partition).getHaltCause());
+        return losses.stream().map(loss ->
+                (HaltCause.LostResults) loss.createException(partition).getHaltCause());
     }
 
     /**
@@ -198,7 +198,8 @@ final class ResultRewrite {
                             Loss.Kind.REPEATED_RESULTS,
                             partition,
                             isBounded ? inputs : List.of(),
-                            "the task writes every result again from the first one that " + losses.get(0).output().topic()
+                            "the task writes every result again from the first one that "
+                                    + losses.get(0).output().topic()
                                     + " has lost, including those that its outputs still have. --skip-results leaves the lost ones missing instead"),
                     policy.mayRepeat());
         }

@@ -1,7 +1,6 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
-import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;

@@ -1,31 +1,31 @@
 package dev.attest.recovery;
 
-import java.util.SortedMap;
-import dev.attest.store.Timeline;
-import dev.attest.store.CommitHash;
-import dev.attest.store.CommitPoint;
 import dev.attest.control.RecoveryState;
-import dev.attest.plan.Loss;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.log.OffsetRange;
+import dev.attest.plan.Loss;
 import dev.attest.protocol.ScratchReplay;
 import dev.attest.recovery.ChangelogSource.UnreadableRecords;
+import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
+import dev.attest.store.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
@@ -42,7 +42,14 @@ import org.jspecify.annotations.Nullable;
  * @param moves the moves to another topic ID of those other inputs that the task had read since {@code target}
  */
 record Rewind(
-        DamagedLog log, TopicPartition input, @Nullable CommittedRecord target, InputProgress progress, long startOffset, Map<String, Long> distances, Set<String> laterTopics, List<Move> moves) {
+        DamagedLog log,
+        TopicPartition input,
+        @Nullable CommittedRecord target,
+        InputProgress progress,
+        long startOffset,
+        Map<String, Long> distances,
+        Set<String> laterTopics,
+        List<Move> moves) {
     /** A move of {@code topic} from its position in {@code parent} to {@code offset}. */
     record Move(String topic, CommitHeader parent, long offset) {}
 
@@ -111,7 +118,8 @@ record Rewind(
     /** The results of the input that a later replay has covered can be another application's, in another output. */
     private boolean undoesReplay(InputProgress current, String topic) {
         HandoverState earlier = InputMoves.getHandover(progress, topic);
-        return earlier.isFinal() && earlier.endOffset() < InputMoves.getHandover(current, topic).endOffset();
+        return earlier.isFinal()
+                && earlier.endOffset() < InputMoves.getHandover(current, topic).endOffset();
     }
 
     /** A position of a former topic is out of range. */
@@ -152,8 +160,13 @@ record Rewind(
     }
 
     private static Rewind createRewind(
-            DamagedLog log, TopicPartition input, @Nullable CommittedRecord target, InputProgress progress, long startOffset) {
-        return new Rewind(log, input, target, progress, startOffset, new TreeMap<>(), new TreeSet<>(), new ArrayList<>());
+            DamagedLog log,
+            TopicPartition input,
+            @Nullable CommittedRecord target,
+            InputProgress progress,
+            long startOffset) {
+        return new Rewind(
+                log, input, target, progress, startOffset, new TreeMap<>(), new TreeSet<>(), new ArrayList<>());
     }
 
     /**
@@ -162,10 +175,12 @@ record Rewind(
      */
     private static @Nullable Rewind findEmptyState(
             DamagedLog log, TopicPartition input, CommitHeader first, BiPredicate<InputProgress, Long> isTarget) {
-        SortedMap<String, InputPosition> positions = new TreeMap<>(first.progress().positions());
+        SortedMap<String, InputPosition> positions =
+                new TreeMap<>(first.progress().positions());
         positions.replaceAll((topic, position) -> new InputPosition(0, -1));
-        InputProgress empty =
-                InputProgress.INITIAL.withPositions(positions).withTopicIds(first.progress().topicIds());
+        InputProgress empty = InputProgress.INITIAL
+                .withPositions(positions)
+                .withTopicIds(first.progress().topicIds());
         // The reseed of a recreated changelog has no parent either.
         if (!first.parentHash().equals(CommitHash.NONE)
                 || log.getRecovery(input.partition()).formerTopicIds().isPresent()
@@ -191,7 +206,8 @@ record Rewind(
     /** Returns whether another input has lost records that the task has read between the target and {@code last}. */
     private boolean dropsLostRecords(CommitHeader last) {
         return last.progress().positions().entrySet().stream()
-                .anyMatch(entry -> distances.containsKey(entry.getKey()) && !entry.getKey().equals(input.topic())
+                .anyMatch(entry -> distances.containsKey(entry.getKey())
+                        && !entry.getKey().equals(input.topic())
                         && !FormerPositions.isFormer(entry.getValue())
                         && InputProbe.hasLostRecords(
                                 log, new TopicPartition(entry.getKey(), input.partition()), entry.getValue()));
@@ -214,7 +230,7 @@ record Rewind(
     private boolean addDistances(CommitHeader before, CommitHeader after) {
         for (var entry : after.progress().positions().entrySet()) {
             String topic = entry.getKey();
-            InputPosition position =  before.progress().positions().get(topic);
+            InputPosition position = before.progress().positions().get(topic);
             UUID topicId = before.progress().topicIds().get(topic);
             boolean hasOtherId = topicId != null
                     && !topicId.equals(after.progress().topicIds().getOrDefault(topic, topicId));
@@ -312,7 +328,10 @@ record Rewind(
         int partition = input.partition();
         long firstSequence = end.record().getHeader().rebuildStart().sequence();
         var replay = new ScratchReplay(
-                store, source.openChangelog(partition).partition(), end, log.getEnvironment().getScheduling());
+                store,
+                source.openChangelog(partition).partition(),
+                end,
+                log.getEnvironment().getScheduling());
         // The commit of a recovery action does not list every store.
         Map<String, StoreDefinition> stores = new TreeMap<>();
         source.readCommits(partition, source.getOffsets(partition).start(), 0, UnreadableRecords.SKIP, commit -> {

@@ -85,7 +85,8 @@ final class StateOrder {
                 commit.rebuildStart().sequence(),
                 offsets,
                 topicIds,
-                Optional.ofNullable(commit.progress().findField(Timeline.FIELD)), Optional.of(commit.sessionId()));
+                Optional.ofNullable(commit.progress().findField(Timeline.FIELD)),
+                Optional.of(commit.sessionId()));
     }
 
     /** Returns the refusal for {@code partitions}, which have the note {@link HaltNote#UNORDERED}. */

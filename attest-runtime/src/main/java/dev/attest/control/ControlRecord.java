@@ -1,11 +1,11 @@
 package dev.attest.control;
 
-import dev.attest.store.InputPosition;
 import dev.attest.api.Partitioner;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.store.CommitHash;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputPosition;
 import dev.attest.store.StoreDefinition;
 import java.util.Collection;
 import java.util.List;

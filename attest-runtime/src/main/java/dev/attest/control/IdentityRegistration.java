@@ -203,7 +203,9 @@ final class IdentityRegistration implements AutoCloseable {
         List<Identity> identities = control.getIdentities();
         // A hold can have been lost with the topics.
         FeatureLevel firstLevel =
-                control.isLevelHeld() || (firstStartCheck != null && firstStartCheck.hasFoundEarlierCommits()) ? context.minLevel() : FeatureLevel.fromNumber(member.maxLevel());
+                control.isLevelHeld() || (firstStartCheck != null && firstStartCheck.hasFoundEarlierCommits())
+                        ? context.minLevel()
+                        : FeatureLevel.fromNumber(member.maxLevel());
         if (identities.isEmpty() && !level.isAtLeast(firstLevel)) {
             reconciler.append(new ControlRecord.Level(firstLevel));
             return;

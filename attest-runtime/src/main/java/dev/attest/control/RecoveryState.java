@@ -51,7 +51,8 @@ public record RecoveryState(
             long rebuildSequence,
             SortedMap<String, Long> offsets,
             SortedMap<String, UUID> topicIds,
-            Optional<Timeline> timeline, Optional<UUID> sessionId) {}
+            Optional<Timeline> timeline,
+            Optional<UUID> sessionId) {}
 
     public RecoveryState withNotes(Collection<HaltNote> added, Collection<HaltNote> removed) {
         List<HaltNote> next = Stream.of(HaltNote.values())
@@ -61,11 +62,13 @@ public record RecoveryState(
     }
 
     public RecoveryState withStateSource(StateSource source) {
-        return new RecoveryState(notes, Optional.of(source), reseedStart, lostImports, formerTopicIds, lostResults, rewind);
+        return new RecoveryState(
+                notes, Optional.of(source), reseedStart, lostImports, formerTopicIds, lostResults, rewind);
     }
 
     public RecoveryState withReseedStart(RebuildStart start) {
-        return new RecoveryState(notes, stateSource, Optional.of(start), lostImports, formerTopicIds, lostResults, rewind);
+        return new RecoveryState(
+                notes, stateSource, Optional.of(start), lostImports, formerTopicIds, lostResults, rewind);
     }
 
     /** Also sets {@link HaltNote#IMPORT_ON_DISK}. */
@@ -78,7 +81,8 @@ public record RecoveryState(
     }
 
     public RecoveryState withFormerTopicIds(Map<String, UUID> ids) {
-        return new RecoveryState(notes, stateSource, reseedStart, lostImports, Optional.of(new TreeMap<>(ids)), lostResults, rewind);
+        return new RecoveryState(
+                notes, stateSource, reseedStart, lostImports, Optional.of(new TreeMap<>(ids)), lostResults, rewind);
     }
 
     public RecoveryState withLostResults(List<HaltCause.LostResults> losses) {
@@ -86,6 +90,7 @@ public record RecoveryState(
     }
 
     public RecoveryState withRewind(RewindCommit commit) {
-        return new RecoveryState(notes, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, Optional.of(commit));
+        return new RecoveryState(
+                notes, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, Optional.of(commit));
     }
 }

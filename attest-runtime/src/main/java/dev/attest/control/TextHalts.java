@@ -1,10 +1,10 @@
 package dev.attest.control;
 
-import java.util.List;
 import dev.attest.control.HaltCause.InputGap;
 import dev.attest.control.RecoveryState.StateSource;
 import dev.attest.store.InputPosition;
 import dev.attest.store.RebuildStart;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -48,7 +48,9 @@ final class TextHalts {
                 findMatches(" \\[lost import at offset (\\d+), epoch (-?\\d+)]", reason)
                         .map(match -> new InputPosition(parseLong(match, 1), Integer.parseInt(match.group(2))))
                         .toList(),
-                cause instanceof HaltCause.LostTopics ? Optional.of(new TreeMap<>()) : parseFormerIds(reason), List.of(), Optional.empty());
+                cause instanceof HaltCause.LostTopics ? Optional.of(new TreeMap<>()) : parseFormerIds(reason),
+                List.of(),
+                Optional.empty());
         return new ControlRecord.Halt(partition, reason, cause, state);
     }
 
@@ -95,7 +97,8 @@ final class TextHalts {
                 parseLong(match, 5),
                 offsets,
                 topicIds,
-                Optional.empty(), Optional.empty());
+                Optional.empty(),
+                Optional.empty());
     }
 
     private static Optional<SortedMap<String, UUID>> parseFormerIds(String reason) {

@@ -1,6 +1,5 @@
 package dev.attest.control;
 
-import java.util.stream.IntStream;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
-import dev.attest.store.FeatureLevel;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
-import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.store.FeatureLevel;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.params.ParameterizedTest;

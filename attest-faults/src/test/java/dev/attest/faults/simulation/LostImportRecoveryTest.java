@@ -1,11 +1,10 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.store.InputProgress;
-import dev.attest.control.ControlRecord;
-import dev.attest.control.ControlWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -13,6 +12,7 @@ import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
+import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;

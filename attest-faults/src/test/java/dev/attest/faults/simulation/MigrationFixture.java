@@ -284,8 +284,7 @@ final class MigrationFixture {
         final String id;
         final String input;
         private final String output;
-        private SimulatedDisk disk =
-                new SimulatedDisk(scheduler.getRandom().nextLong());
+        private SimulatedDisk disk = new SimulatedDisk(scheduler.getRandom().nextLong());
         private final boolean awaitsCutover;
         private Runnable killer = () -> {};
 

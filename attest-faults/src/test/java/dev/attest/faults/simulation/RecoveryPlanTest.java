@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.recovery.ResultPolicy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
 import dev.attest.recovery.Recovery;
+import dev.attest.recovery.ResultPolicy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -216,7 +216,8 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         publishHalt();
         List<Long> endOffsets = listEndOffsets();
 
-        Recovery recovery = new Recovery(createProcess(), Set.of(), List.of(), ResultPolicy.EXACT, /* isDryRun= */ true);
+        Recovery recovery =
+                new Recovery(createProcess(), Set.of(), List.of(), ResultPolicy.EXACT, /* isDryRun= */ true);
         recovery.apply(RecoveryTestBase::resumeTask);
         runFor(1_000);
 

@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.payments.Payments;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Importer;
 import dev.attest.migration.Reset;
 import dev.attest.migration.Risk;
+import dev.attest.payments.Payments;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -244,7 +244,8 @@ class RestoreSimulationTest {
     void confirmedImportThatTheChangelogHasLostGivesNoWrongTotal() {
         exportFirstPayment();
         var changelog = fixture.listPartitions("old-changelog").get(0);
-        var imports = fixture.listPartitions(Payments.IMPORTS.resolveName("old")).get(0);
+        var imports =
+                fixture.listPartitions(Payments.IMPORTS.resolveName("old")).get(0);
         long changelogEnd = changelog.getOffsets().end();
         long groupEnd = fixture.cluster.getOffsetLog().getEndOffset();
         long importEnd = imports.getOffsets().end();
