@@ -83,8 +83,12 @@ public final class Recovery {
         runDefaultAction(log -> Reseed.haltOrphanedTasks(log, tasks, directory));
         haltDamagedTasks(tasks::contains, areStopped);
         runOnHalted(tasks::contains, CompleteTransaction::repairTears);
-        runOnHalted(tasks::contains, (log, halted) -> Reseed.writeMissingStates(log, halted, directory, policy));
-        runOnHalted(tasks::contains, (log, halted) -> Reseed.writeLastCopies(log, halted, directory, policy));
+        runOnHalted(
+                tasks::contains,
+                (log, halted) -> Reseed.writeMissingStates(log, halted, new DiskCopies(log, directory), policy));
+        runOnHalted(
+                tasks::contains,
+                (log, halted) -> Reseed.writeLastCopies(log, halted, new DiskCopies(log, directory), policy));
         runDefaultAction(log -> isComplete.set(SetAside.moveCopies(log, tasks, directory, policy.mayRepeat())));
         return isComplete.get();
     }

@@ -11,7 +11,6 @@ import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StateDirectory;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
 import dev.attest.store.TaskStore;
@@ -100,29 +99,25 @@ public final class Reseed {
     }
 
     public static void writeCopies(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
-        writeCopies(log, partitions, path, policy, /* isLastResort= */ false);
+        writeCopies(log, partitions, new DiskCopies(log, path), policy, /* isLastResort= */ false);
     }
 
     private static void writeCopies(
-            DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy, boolean isLastResort) {
+            DamagedLog log, List<Integer> partitions, CopySource copies, ResultPolicy policy, boolean isLastResort) {
         Repin.requirePinned(log);
-        TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
         List<Integer> unorderedTasks = new ArrayList<>();
-        StateDirectory directory = log.lockDirectory(path);
         for (int partition : partitions) {
             completeInterruptedReseed(log, partition);
-            TaskReport.Content content = inspector.inspectTask(partition).content();
-            if (content == null || !content.isComplete()) {
+            CopySource.Copy copy = copies.findCopy(partition);
+            if (copy == null) {
                 log.printLine("Task " + partition + ": skipped, because this disk has no complete, intact copy");
             } else {
-                log.addObservation(
-                        "copy of task " + partition, content.commit().header().hash());
+                log.addObservation("copy of task " + partition, copy.commit().hash());
                 writeCopy(
                         log,
                         partition,
-                        directory,
-                        inspector,
-                        content,
+                        copies,
+                        copy,
                         new CopySelection(log, partition, policy, isLastResort, unorderedTasks));
             }
         }
@@ -132,38 +127,35 @@ public final class Reseed {
     }
 
     /** As {@link #writeCopies}, without the tasks whose changelog is intact and continues the disk's copy. */
-    static void writeMissingStates(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
-        TaskInspector inspector = new TaskInspector(log.getEnvironment().getFileSystem(), path);
-        var unused = log.lockDirectory(path);
+    static void writeMissingStates(DamagedLog log, List<Integer> partitions, CopySource copies, ResultPolicy policy) {
         writeCopies(
                 log,
                 partitions.stream()
                         .filter(partition -> log.findFinalCommit(partition) == null
                                 || log.hasNote(partition, HaltNote.RESEEDED)
-                                || !SetAside.isReplaceable(log, partition)
-                                || CopyAudit.auditCopy(inspector, log.getSource(), partition, /* isDeep= */ false)
-                                                .kind()
-                                        == Verdict.Kind.HALT)
+                                || copies.contradictsLog(partition)
+                                || !SetAside.isReplaceable(log, partition))
                         .toList(),
-                path,
-                policy);
+                copies,
+                policy,
+                /* isLastResort= */ false);
     }
 
     /**
      * Follows {@link #writeMissingStates} for every disk. Writes the copies that it has skipped, with their losses, if the log
      * cannot rebuild the task or nothing orders the two states.
      */
-    static void writeLastCopies(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
+    static void writeLastCopies(DamagedLog log, List<Integer> partitions, CopySource copies, ResultPolicy policy) {
         writeCopies(
                 log,
                 partitions.stream()
-                        .filter(log.lockDirectory(path).listPartitions()::contains)
+                        .filter(copies.listTasks()::contains)
                         .filter(partition -> log.findFinalCommit(partition) == null
                                 || log.hasNote(partition, HaltNote.UNORDERED)
                                 || log.hasNote(partition, HaltNote.IMPORT_ON_DISK)
                                 || !SetAside.isReplaceable(log, partition))
                         .toList(),
-                path,
+                copies,
                 policy,
                 /* isLastResort= */ true);
     }
@@ -219,21 +211,15 @@ public final class Reseed {
     }
 
     private static void writeCopy(
-            DamagedLog log,
-            int partition,
-            StateDirectory directory,
-            TaskInspector inspector,
-            TaskReport.Content content,
-            CopySelection selection) {
+            DamagedLog log, int partition, CopySource copies, CopySource.Copy copy, CopySelection selection) {
         ResultPolicy policy = selection.policy();
-        log.getSource().useSchemaOf(partition, content.commit().header());
+        log.getSource().useSchemaOf(partition, copy.commit());
         CommitHeader last = log.findFinalCommit(partition);
         String missingSchema = policy.mayRepeat() ? null : log.describeMissingSchema(partition);
         if (missingSchema != null && !selection.acceptLoss(Loss.Kind.REPEATED_RESULTS, List.of(), missingSchema)) {
             return;
         }
-        Descendants descendants =
-                new Descendants(log.getSource(), partition, content.commit().header());
+        Descendants descendants = new Descendants(log.getSource(), partition, copy.commit());
         CommitHeader newest = descendants.getNewest();
         boolean isAtLastCommit = last != null && last.hash().equals(newest.hash());
         InputProgress progress = isAtLastCommit
@@ -241,11 +227,11 @@ public final class Reseed {
                         log,
                         newest.progress(),
                         new AddedInputIds(log, partition, newest)::findPinnedId,
-                        content.identity().equals(log.getSource().getIdentity(partition)))
-                : markPositions(log, partition, content.identity(), newest.progress());
+                        copy.identity().equals(log.getSource().getIdentity(partition)))
+                : markPositions(log, partition, copy.identity(), newest.progress());
         RecoveryState.StateSource noted = log.findStateSource(partition);
         RecoveryState.StateSource source =
-                isAtLastCommit && noted != null ? noted : StateOrder.describeSource(newest, content.identity());
+                isAtLastCommit && noted != null ? noted : StateOrder.describeSource(newest, copy.identity());
         boolean hasLoggedState = isAtLastCommit
                 || (last != null
                         && noted != null
@@ -254,8 +240,7 @@ public final class Reseed {
         if (!isAtLastCommit
                 && !policy.mayRepeat()
                 && !selection.checkNewestState(
-                        progress,
-                        last == null ? null : new StateOrder(log, content.identity(), newest, progress, last))) {
+                        progress, last == null ? null : new StateOrder(log, copy.identity(), newest, progress, last))) {
             return;
         }
         if (hasLoggedState && !log.isNamedAction() && SetAside.isReplaceable(log, partition)) {
@@ -282,9 +267,9 @@ public final class Reseed {
                 && !selection.acceptMissingResults(Objects.requireNonNull(task), progress)) {
             return;
         }
-        Evidence evidence = inspector.verifyTaskContent(content.identity()).evidence();
-        if (evidence.kind() == Evidence.Kind.DAMAGED) {
-            log.printLine("Task " + partition + ": skipped, because " + evidence.detail());
+        String damage = copies.findDamage(copy);
+        if (damage != null) {
+            log.printLine("Task " + partition + ": skipped, because " + damage);
             return;
         }
         ControlRestoration.restoreFeatureLevel(log, partition, newest);
@@ -295,12 +280,12 @@ public final class Reseed {
                         && FormerPositions.isUndecided(position)
                         && FormerPositions.getOriginalOffset(position) > task.getEndOffset());
         boolean isMirror =
-                !content.identity().clusterId().equals(log.getDescription().clusterId());
+                !copy.identity().clusterId().equals(log.getDescription().clusterId());
         log.addStep(
                 "write the state of task " + partition + " with input " + DamagedLog.formatPositions(progress)
                         + " to the changelog" + (mayNeedRewind ? "" : ", and delete the records before it"),
                 () -> {
-                    try (TaskStore store = directory.openTask(content.identity());
+                    try (TaskStore store = copies.openCopy(copy);
                             OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);
                         if (!descendants

@@ -1,0 +1,29 @@
+package dev.attest.recovery;
+
+import dev.attest.store.CommitHeader;
+import dev.attest.store.TaskIdentity;
+import dev.attest.store.TaskStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** States of tasks outside the changelog, from which a {@link Reseed} selects. They stay unchanged until the command ends. */
+interface CopySource {
+    /** A task's complete state at {@code commit}. {@code identity} can name another changelog or cluster. */
+    record Copy(TaskIdentity identity, CommitHeader commit) {}
+
+    List<Integer> listTasks();
+
+    /** Reads only metadata. Returns null unless it has a complete copy of {@code task}. */
+    @Nullable
+    Copy findCopy(int task);
+
+    /** Returns whether the changelog lacks the commit of the copy of {@code task}, although it should have it. */
+    boolean contradictsLog(int task);
+
+    /** Reads all of {@code copy}, and returns what is damaged, or null. */
+    @Nullable
+    String findDamage(Copy copy);
+
+    /** Returns a store with the state of {@code copy}, to which the caller can apply later commits, and which it closes. */
+    TaskStore openCopy(Copy copy);
+}
