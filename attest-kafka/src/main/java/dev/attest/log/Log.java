@@ -176,6 +176,12 @@ public interface Log extends AutoCloseable {
     /** Returns the session of this application for which a transaction coordinator knows {@code producerId}. */
     CompletableFuture<Optional<UUID>> findSessionId(long producerId);
 
+    /**
+     * Returns whether {@code producerId} belongs to no transactional ID of any application, because that has expired or is lost.
+     * Gives false if this client may not describe the IDs of other applications.
+     */
+    CompletableFuture<Boolean> isForgottenProducer(long producerId);
+
     /** Returns each session of this application that has a transactional ID. Fails unless every coordinator answers. */
     CompletableFuture<List<UUID>> listSessionIds();
 

@@ -1,4 +1,9 @@
 package dev.attest.recovery;
+import dev.attest.store.FeatureLevel;
+import java.util.Map;
+import dev.attest.audit.OrphanScope;
+import dev.attest.audit.OutputAudit;
+import dev.attest.audit.PartitionMonitor;
 
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.LostCommitCheck;
@@ -49,6 +54,9 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 control.getBaseline(partition));
         List<TopicPartition> candidates = new ArrayList<>(List.of(changelog));
         UUID changelogId = source.getIdentity(partition).changelogTopicId();
+        var scope = OrphanScope.fetchScope(new TaskHistory(reader, changelog, changelogId, source.getOffsets(partition).end()),
+            last, control, description, new PartitionMonitor(log, scheduling::getNowMs));
+        reader.waitWhileAdvancing(scheduling, () -> reader.poll(scope));
 
         for (var topic : description.topics().entrySet()) {
             TopicPartition name = new TopicPartition(topic.getKey(), partition);
@@ -56,29 +64,17 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
             candidates.add(name);
             if (check.getBaseline().outputs().findOffset(id) != null && !control.isOutputShared(id)) {
                 long endOffset = scheduling.waitForResult("the end of " + name, log.getHighWatermark(name));
-                check.startSearch(
-                        new TaskHistory(
-                                reader,
-                                changelog,
-                                changelogId,
-                                source.getOffsets(partition).end()),
-                        new LostCommitCheck.OutputEnd(name.topic(), id, endOffset),
-                        control.getProducerIds(partition, changelogId),
-                        isFenced);
+                check.startSearch(scope.join(), new LostCommitCheck.OutputEnd(name.topic(), id, endOffset), isFenced);
             }
         }
-        while (!check.pollSearches()) {
-            long progressMs = reader.getLastProgressMs();
-            scheduling.waitUntil(
-                    "the outputs of task " + partition,
-                    () -> check.pollSearches() || reader.getLastProgressMs() > progressMs);
-        }
+        check.startSharedSearch(scope.join(), listSharedTopics(control, description));
+        reader.waitWhileAdvancing(scheduling, check::pollSearches);
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
         scheduling.waitUntil(
                 "the write receipt of task " + partition, () -> check.pollReceipt(groupOffsets, changelogId));
         LostCommits evidence = new LostCommits(
-                getMessage(check.findOutputEvidence()), getMessage(check.findGroupEvidence(groupOffsets, changelogId)));
+                getMessage(check.findOutputEvidence() != null ? check.findOutputEvidence() : check.findSharedEvidence()), getMessage(check.findGroupEvidence(groupOffsets, changelogId)));
         // A running owner can have committed meanwhile.
         return evidence.describeLoss() == null
                         || Objects.equals(
@@ -87,6 +83,10 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                         partition, source.getOffsets(partition).end()))
                 ? evidence
                 : new LostCommits(null, null);
+    }
+
+    private static List<String> listSharedTopics(ControlView control, LogDescription description) {
+        return description.topics().entrySet().stream().filter(topic -> control.isOutputShared(topic.getValue().id())).map(Map.Entry::getKey).toList();
     }
 
     /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */
@@ -156,8 +156,12 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                 .map(receipt -> receipt.origin().generation()))
                 .mapToLong(Long::longValue)
                 .reduce(previous == null ? 0 : previous.generation(), Math::max);
-        CommitHeader last = log.findLastCommit(partition);
-        log.readBack(log.getControlWriter()
+        List<String> sharedTopics = listSharedTopics(log.getControl(), log.getDescription());
+        if (!sharedTopics.isEmpty() && log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+            var unused = log.auditHistory(partition, log.getSource().getOffsets(partition).end(),
+                history -> OutputAudit.acceptOrphans(log.getWritingLog(), history, log.getDescription(), sharedTopics));
+        }
+        CommitHeader last = log.findLastCommit(partition); log.readBack(log.getControlWriter()
                 .append(new ControlRecord.Baseline(
                         partition, generation + 1, last == null ? CommitHash.NONE : last.hash(), OutputOffsets.EMPTY)));
     }

@@ -61,13 +61,12 @@ record AuditCheckpoint(UUID changelogId, long position, AuditedEpochs epochs, in
         return outputs.stream().filter(output -> output.nameHash() == topic.hashCode());
     }
 
-    /** Returns the {@link Anchor#highWatermark} of {@code partition}, or -1. */
-    long findHighWatermark(TopicPartition partition) {
+    /** Returns {@link Anchor#NONE} if the checkpoint lacks {@code partition}. */
+    Anchor findAnchor(TopicPartition partition) {
         return streamOutputs(partition.topic())
                 .flatMap(output -> Stream.ofNullable(output.anchors().get(partition.partition())))
-                .mapToLong(Anchor::highWatermark)
                 .findFirst()
-                .orElse(-1);
+                .orElse(Anchor.NONE);
     }
 
     /** Appends the checkpoint in order, as records of at most {@code maxRecordBytes}. It is not repeated after a failure. */

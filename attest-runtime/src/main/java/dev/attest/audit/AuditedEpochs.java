@@ -14,11 +14,10 @@ import org.jspecify.annotations.Nullable;
  * the same ones needs no other evidence.
  *
  * @param outputHash a hash of the topic IDs and leader epochs of the partitions that the task can write
- * @param generation that of the task's baseline
  */
-public record AuditedEpochs(int changelogEpoch, int outputHash, long generation) {
+public record AuditedEpochs(int changelogEpoch, int outputHash) {
     /** For the commit of an operator, after which the next acquisition audits everything. */
-    public static final AuditedEpochs NONE = new AuditedEpochs(-1, 0, -1);
+    public static final AuditedEpochs NONE = new AuditedEpochs(-1, 0);
 
     private static final String HEADER_KEY = "a";
     private static final RecordCodec<AuditedEpochs> CODEC = new RecordCodec<>(AuditedEpochs.class);

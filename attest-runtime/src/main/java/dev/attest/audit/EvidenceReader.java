@@ -78,12 +78,16 @@ public final class EvidenceReader {
             Log log, BlockingScheduling scheduling, Function<EvidenceReader, CompletableFuture<T>> check) {
         EvidenceReader reader = new EvidenceReader(log, scheduling);
         CompletableFuture<T> result = check.apply(reader);
-        while (!reader.poll(result)) {
-            long progressMs = reader.lastProgressMs;
-            scheduling.waitUntil(
-                    reader.describeWait(), () -> reader.poll(result) || reader.lastProgressMs > progressMs);
-        }
+        reader.waitWhileAdvancing(scheduling, () -> reader.poll(result));
         return result.join();
+    }
+
+    /** Blocks until {@code isDone}, which polls this reader, is true. It times out only without progress. */
+    public void waitWhileAdvancing(BlockingScheduling blocking, BooleanSupplier isDone) {
+        while (!isDone.getAsBoolean()) {
+            long progressMs = lastProgressMs;
+            blocking.waitUntil(describeWait(), () -> isDone.getAsBoolean() || lastProgressMs > progressMs);
+        }
     }
 
     /** Returns when a scan last advanced. */

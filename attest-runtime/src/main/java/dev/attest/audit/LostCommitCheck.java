@@ -1,4 +1,5 @@
 package dev.attest.audit;
+import dev.attest.store.FeatureLevel;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -40,7 +41,8 @@ public final class LostCommitCheck {
     private final boolean lacksFirstBaseline;
     private final List<CompletableFuture<Optional<LogDamageException>>> searches = new ArrayList<>();
     private final List<WriteReceipt.Append> lostAppends = new ArrayList<>();
-    private @Nullable WriteReceipt receipt;
+    private CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> sharedSearch = completedFuture(Optional.empty());
+ private @Nullable WriteReceipt receipt;
     private @Nullable CompletableFuture<?> receiptCheck;
 
     /**
@@ -134,24 +136,19 @@ public final class LostCommitCheck {
     /**
      * Starts an {@link OrphanResultSearch} of {@code output} if the baseline has an offset in it.
      *
-     * @param producerIds known to be sessions'
      * @param awaitsMarkers true only if the caller has fenced the task's sessions
      */
-    public void startSearch(TaskHistory history, OutputEnd output, List<Long> producerIds, boolean awaitsMarkers) {
+    public void startSearch(OrphanScope scope, OutputEnd output, boolean awaitsMarkers) {
         Long startOffset = baseline.outputs().findOffset(output.topicId());
-        // Sessions have written results of this task, but no commit and no baseline shows where they begin.
+        // Sessions can have written results of this task, but no commit and no baseline shows where they begin.
 
-        if (startOffset == null && lacksFirstBaseline && !producerIds.isEmpty()) {
+        if (startOffset == null && lacksFirstBaseline && (scope.mayLackAllRecords() || !scope.listProducerIds(changelog).isEmpty())) {
             startOffset = 0L;
         }
         if (startOffset != null && startOffset < output.offset()) {
             TopicPartition partition = new TopicPartition(output.topic(), changelog.partition());
             searches.add(new OrphanResultSearch(
-                            history,
-                            last == null ? 0 : last.offset(),
-                            partition,
-                            producerIds,
-                            /* includesUnlisted= */ !lacksFirstBaseline)
+                            scope, last == null ? 0 : last.offset(), partition, /* includesUnlisted= */ !lacksFirstBaseline || scope.mayLackAllRecords())
                     .findOrphan(new OffsetRange(startOffset, output.offset()), awaitsMarkers)
                     .thenApply(orphan -> orphan.map(trace -> createException(partition, trace))));
         }
@@ -162,11 +159,17 @@ public final class LostCommitCheck {
         searches.add(search);
     }
 
-    /** Starts a {@link SharedOrphanSearch}. Requires that the task's sessions are fenced. */
-    public void startSharedSearch(TaskHistory history, SharedOrphanSearch.Scope scope) {
-        searches.add(SharedOrphanSearch.findOrphan(history, scope)
-                .thenApply(orphan -> orphan.map(found -> createLoss("commits whose results are in " + found.getKey()
-                        + ", as at offset " + found.getValue() + ", unless they are those of another task"))));
+    /** Starts a {@link SharedOrphanSearch} of {@code topics} if the changelog can have lost commits. */
+    public void startSharedSearch(OrphanScope scope, List<String> topics) {
+        if (scope.hasElection() && !topics.isEmpty() && scope.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+            sharedSearch = SharedOrphanSearch.findOrphan(scope, topics);
+        }
+    }
+
+    /** Returns the finding of that search, or null, once it has ended. */
+    public @Nullable LogDamageException findSharedEvidence() {
+        return sharedSearch.join().map(found -> createLoss("commits whose results are in " + found.getKey()
+                        + ", as at offset " + found.getValue() + ", unless they are those of another task")).orElse(null);
     }
 
     private LogDamageException createException(TopicPartition output, Trace orphan) {
@@ -179,7 +182,7 @@ public final class LostCommitCheck {
 
     /** Returns whether all searches have ended. */
     public boolean pollSearches() {
-        return searches.stream().allMatch(reader::poll);
+        return searches.stream().allMatch(reader::poll) && reader.poll(sharedSearch);
     }
 
     /** Returns the finding of a result whose commit the changelog lacks, or null, once the searches have ended. */

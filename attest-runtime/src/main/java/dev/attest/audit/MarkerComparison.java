@@ -138,9 +138,9 @@ final class MarkerComparison {
                 : history.findCheckpoint()
                         .thenAccept(found -> found.filter(checkpoint -> checkpoint.position()
                                                 <= transaction.getFirstOffset()
-                                        && gapEndOffset > checkpoint.findHighWatermark(range.partition())
+                                        && gapEndOffset > checkpoint.findAnchor(range.partition()).highWatermark()
                                         && (changelogTrace.isCommitted()
-                                                || checkpoint.findHighWatermark(range.partition()) >= 0)
+                                                || checkpoint.findAnchor(range.partition()).highWatermark() >= 0)
                                         && checkpoint
                                                 .streamOutputs(range.partition().topic())
                                                 .noneMatch(AuditCheckpoint.Output::isManaged))
@@ -156,8 +156,7 @@ final class MarkerComparison {
                             List<BatchHeader> own = output.getTrace(transaction.id, Math.max(0, end - span))
                                     .batches();
                             int recordCount = own.stream()
-                                    .mapToInt(batch ->
-                                            batch.baseSequence() + (int) (batch.lastOffset() - batch.baseOffset()) + 1)
+                                    .mapToInt(batch -> (int) Trace.getEndSequence(batch))
                                     .max()
                                     .orElse(0);
                             boolean isComplete = own.isEmpty()

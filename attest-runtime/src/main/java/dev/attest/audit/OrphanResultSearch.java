@@ -24,17 +24,15 @@ import org.jspecify.annotations.Nullable;
  * application has written in a transaction of which the changelog has neither a commit nor an {@link OutputIndex}. With an
  * index, the {@link TearCheck} decides.
  *
- * @param includesUnlisted whether sessions beyond {@code producerIds} count. They can be from before a reset
+ * @param includesUnlisted whether sessions count that the control topic does not list. They can be from before a reset
  */
 record OrphanResultSearch(
-        TaskHistory history,
-        long commitOffset,
-        TopicPartition output,
-        List<Long> producerIds,
-        boolean includesUnlisted) {
+        OrphanScope scope, long commitOffset, TopicPartition output, boolean includesUnlisted) {
     /** Gives a committed orphan in {@code range} or, if {@code awaitsMarkers}, one that will get no marker. */
     CompletableFuture<Optional<Trace>> findOrphan(OffsetRange range, boolean awaitsMarkers) {
-        Map<TransactionId, LoggedTransaction> logged = new HashMap<>();
+        TaskHistory history = scope.history();
+ List<Long> producerIds = scope.listProducerIds(history.changelog);
+ Map<TransactionId, LoggedTransaction> logged = new HashMap<>();
         Map<Long, BatchHeader> candidatesByProducerId = new LinkedHashMap<>();
         List<Trace> orphans = new ArrayList<>();
         return history.readTransactions(commitOffset)
@@ -69,11 +67,10 @@ record OrphanResultSearch(
     }
 
     private CompletableFuture<Void> checkCandidate(BatchHeader batch, List<Trace> orphans) {
-        return history.reader
-                .isSessionProducer(batch.producerId(), producerIds)
+        return scope.mayBeSessionProducer(batch.producerId())
                 .thenCompose(isSession -> !isSession
                         ? completedFuture(null)
-                        : new BatchIndex(history.reader, output)
+                        : new BatchIndex(scope.history().reader, output)
                                 .waitForMarker(batch.getTransactionId(), batch.baseOffset(), Long.MAX_VALUE)
                                 .thenAccept(trace -> {
                                     if (!trace.batches().isEmpty() && !trace.isAborted()) {

@@ -1,4 +1,5 @@
 package dev.attest.audit;
+import dev.attest.audit.PartitionMonitor.PartitionRange;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -43,6 +44,9 @@ public final class OutputAudit {
     private final Set<String> managedTopics;
     private final PartitionMonitor monitor;
     private final Map<TopicPartition, PartitionAudit> partitions = new LinkedHashMap<>();
+    /** By topic, the anchors for the partitions that {@link #partitions} lacks. The tasks of a worker share them. */
+    private final Map<String, Map<Integer, Anchor>> ends = new LinkedHashMap<>();
+
     private final List<LostResults> losses = new ArrayList<>();
     private boolean restoresMarkers = true;
     private boolean isLoaded;
@@ -89,10 +93,33 @@ public final class OutputAudit {
                                                                 state.highWatermark(),
                                                                 history.endOffset,
                                                                 state.highWatermark()))))
-                                .thenCompose(done -> reader.sendRequest(
-                                        "append an audit checkpoint to " + history.changelog,
-                                        target -> audit.appendCheckpoint(target, history, AuditedEpochs.NONE)))
-                                .thenAccept(position -> {}));
+                                .thenCompose(done -> audit.appendOperatorCheckpoint(history)));
+    }
+
+    /**
+     * Records that no present result in {@code sharedTopics} counts as that of a lost commit. It does nothing if the task has
+     * lost results, which its next owner reports first. It has the requirements of {@link #acceptLosses}.
+     */
+    public static CompletableFuture<Void> acceptOrphans(
+            Log log, TaskHistory history, LogDescription description, List<String> sharedTopics) {
+        OutputAudit audit = createForCommand(log, history, description);
+        return audit.auditAll(history)
+                .thenCompose(losses -> losses.isEmpty()
+                        ? EvidenceReader.runAll(
+                                        sharedTopics,
+                                        topic -> history.reader
+                                                .sendRequest("find the ends of " + topic, unused -> audit.fetchEnds(topic, Long.MAX_VALUE))
+                                                .thenAccept(found -> audit.ends.put(topic, found)))
+                                .thenCompose(done -> audit.appendOperatorCheckpoint(history))
+                        : completedFuture(null));
+    }
+
+    private CompletableFuture<Void> appendOperatorCheckpoint(TaskHistory history) {
+        return history.reader
+                .sendRequest(
+                        "append an audit checkpoint to " + history.changelog,
+                        log -> appendCheckpoint(log, history, AuditedEpochs.NONE))
+                .thenAccept(position -> {});
     }
 
     private static OutputAudit createForCommand(Log log, TaskHistory history, LogDescription description) {
@@ -118,7 +145,21 @@ public final class OutputAudit {
     }
 
     PartitionAudit getPartition(TopicPartition partition) {
-        return partitions.computeIfAbsent(partition, PartitionAudit::new);
+        return partitions.computeIfAbsent(partition, key -> new PartitionAudit(key,
+            ends.getOrDefault(key.topic(), Map.of()).getOrDefault(key.partition(), Anchor.NONE))); }
+
+    private CompletableFuture<Map<Integer, Anchor>> fetchEnds(String topic, long minRequestMs) {
+        return monitor.fetchEnds(PartitionRange.createForTopic(description, topic), minRequestMs);
+    }
+
+    /** Makes the next checkpoint bound the {@link SharedOrphanSearch} of {@code topics}, as far as their leaders answer. */
+    CompletableFuture<Void> updateEnds(EvidenceReader reader, List<String> topics, long minRequestMs) {
+        return EvidenceReader.runAll(topics, topic -> reader.waitForAttempt(fetchEnds(topic, minRequestMs))
+                .thenAccept(found -> found.ifPresent(anchors -> ends.put(topic, anchors))));
+    }
+
+    long sumEnds(List<String> topics) {
+        return topics.stream().flatMap(topic -> ends.getOrDefault(topic, Map.of()).values().stream()).mapToLong(Anchor::highWatermark).sum();
     }
 
     boolean hasOlderWrite() {
@@ -156,9 +197,11 @@ public final class OutputAudit {
                                     } else if (output.isManaged()) {
                                         managedTopics.add(name);
                                     }
-                                    output.anchors()
-                                            .forEach((index, anchor) -> getPartition(new TopicPartition(name, index))
-                                                    .setAnchor(anchor));
+                                    ends.put(name, output.anchors());
+ output.anchors().forEach((index, anchor) -> {
+   TopicPartition partition = new TopicPartition(name, index);
+   if (anchor.changelogEnd() > 0 || partitions.containsKey(partition)) { getPartition(partition).setAnchor(anchor); }
+ });
                                 }));
                 transactions.stream()
                         .flatMap(transaction -> transaction.getRanges().keySet().stream())
@@ -211,6 +254,7 @@ public final class OutputAudit {
     /** Gives the position of the checkpoint once it is stored. */
     CompletableFuture<Long> appendCheckpoint(Log log, TaskHistory history, AuditedEpochs epochs) {
         Map<String, SortedMap<Integer, Anchor>> anchors = new LinkedHashMap<>();
+        ends.forEach((topic, untracked) -> anchors.put(topic, new TreeMap<>(untracked)));
         partitions.forEach((partition, audit) -> anchors.computeIfAbsent(partition.topic(), topic -> new TreeMap<>())
                 .put(partition.partition(), audit.getAnchor()));
         List<AuditCheckpoint.Output> outputs = anchors.entrySet().stream()

@@ -21,15 +21,14 @@ final class PartitionAudit {
 
     private final TopicPartition partition;
     private final List<Write> unaudited = new ArrayList<>();
-    private Anchor anchor = Anchor.NONE;
+    private Anchor anchor;
     private PartitionMonitor.@Nullable State lastState;
     private long stableSinceMs;
     private long blockedMs;
     private long acknowledgedEnd;
     private int epochAtSeal;
 
-    PartitionAudit(TopicPartition partition) {
-        this.partition = partition;
+    PartitionAudit(TopicPartition partition, Anchor anchor) { this.partition = partition; this.anchor = anchor;
     }
 
     Anchor getAnchor() {

@@ -1,4 +1,7 @@
 package dev.attest.audit;
+import dev.attest.log.LogDescription;
+import java.util.Objects;
+import dev.attest.audit.AuditCheckpoint.Anchor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,6 +28,11 @@ public final class PartitionMonitor {
 
     /** The partitions of one topic from {@code start} up to {@code end}. */
     record PartitionRange(String topic, UUID topicId, int start, int end) {
+        static PartitionRange createForTopic(LogDescription description, String name) {
+            LogDescription.Topic topic = Objects.requireNonNull(description.topics().get(name));
+            return new PartitionRange(name, topic.id(), 0, topic.getPartitionCount());
+        }
+
         List<TopicPartition> listPartitions() {
             return IntStream.range(start, end)
                     .mapToObj(index -> new TopicPartition(topic, index))
@@ -43,6 +51,7 @@ public final class PartitionMonitor {
     private final LongSupplier clockMs;
     private final Map<Query, Entry<LeaderChanges>> elections = new LinkedHashMap<>();
     private final Map<PartitionRange, Entry<Epochs>> rangeEpochs = new LinkedHashMap<>();
+    private final Map<PartitionRange, Entry<Map<Integer, Anchor>>> rangeEnds = new LinkedHashMap<>();
     private final Map<TopicPartition, Entry<State>> states = new LinkedHashMap<>();
 
     public PartitionMonitor(Log log, LongSupplier clockMs) {
@@ -73,6 +82,18 @@ public final class PartitionMonitor {
                                     .mapToInt(epoch ->
                                             AuditedEpochs.hashEpoch(range.topicId(), epoch.getKey(), epoch.getValue()))
                                     .sum()));
+        });
+    }
+
+    /** Gives, by partition, the anchor of a task without results there. */
+    CompletableFuture<Map<Integer, Anchor>> fetchEnds(PartitionRange range, long minRequestMs) {
+        return shareRequest(rangeEnds, range, minRequestMs, () -> {
+            Map<Integer, Anchor> ends = new ConcurrentHashMap<>();
+            return EvidenceReader.runAll(
+                            range.listPartitions(),
+                            partition -> fetchState(partition, minRequestMs)
+                                    .thenAccept(state -> ends.put(partition.partition(), new Anchor(state.leaderEpoch(), 0, 0, state.highWatermark()))))
+                    .thenApply(done -> ends);
         });
     }
 

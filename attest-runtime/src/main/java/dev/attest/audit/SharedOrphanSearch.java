@@ -1,123 +1,86 @@
 package dev.attest.audit;
-
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import java.util.concurrent.atomic.AtomicLong;
 import dev.attest.log.BatchHeader;
-import dev.attest.log.OffsetRange;
-import dev.attest.log.OutputIndex;
-import dev.attest.log.TransactionId;
-import dev.attest.log.TransactionWriter;
-import dev.attest.log.WriteReceipt;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import dev.attest.log.OffsetRange;
 import java.util.Optional;
+import dev.attest.log.OutputIndex;
+import java.util.function.Predicate;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import dev.attest.log.TransactionId;
+import dev.attest.log.TransactionWriter;
+import dev.attest.log.WriteReceipt;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.attest.audit.AuditCheckpoint.Anchor;
+import dev.attest.audit.PartitionMonitor.PartitionRange;
 
 /**
  * Searches the partitions that tasks share for committed results that no changelog's {@link OutputIndex} counts. It finds a
- * lost commit whose {@link WriteReceipt} is lost too, but cannot tell which task had it.
+ * lost commit whose {@link WriteReceipt} is lost too, but cannot tell which task had it. It reads each partition from the
+ * task's anchor on, however far back that is.
  */
-public final class SharedOrphanSearch {
-    /** The search reads at most this many of the last offsets, in equal shares of the partitions. */
-    private static final long MAX_OFFSET_COUNT = 1 << 24;
-
-    /** Beyond this many offsets it omits the producers that the control topic lists only for other tasks. */
-    private static final long MAX_UNFILTERED_OFFSET_COUNT = 1 << 20;
-
+final class SharedOrphanSearch {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
-
-    /**
-     * What the control topic and the consumer group say about all tasks.
-     *
-     * @param producerIds those of each task's latest sessions, oldest first
-     * @param generation that of this task's baseline
-     */
-    public record Scope(List<TopicPartition> outputs, List<List<Long>> producerIds, long generation) {}
 
     private record Key(TransactionId transaction, TopicPartition output) {}
 
     private record Candidate(long firstOffset, long uncountedRecordCount) {}
 
+    private final OrphanScope scope;
     private final TaskHistory history;
     private final EvidenceReader reader;
-    private final Scope scope;
     private final List<Long> ownProducerIds;
-    private final Set<Long> listedProducerIds = new HashSet<>();
+
+    /** First those of the tasks that have shared a session with this one. */
+    private final List<TopicPartition> changelogs;
+
+    private final Map<TopicPartition, OffsetRange> ranges = new LinkedHashMap<>();
+    private final Set<TopicPartition> unboundedOutputs = new HashSet<>();
+    private final Map<Long, Integer> receiptEpochs = new HashMap<>();
     private final Map<Key, Candidate> candidates = new LinkedHashMap<>();
 
-    private SharedOrphanSearch(TaskHistory history, Scope scope) {
-        this.history = history;
+    private SharedOrphanSearch(OrphanScope scope) {
         this.scope = scope;
+        history = scope.history();
         reader = history.reader;
-        ownProducerIds = scope.producerIds().get(history.changelog.partition());
-        scope.producerIds().forEach(listedProducerIds::addAll);
+        ownProducerIds = scope.listProducerIds(history.changelog);
+        changelogs = PartitionRange.createForTopic(scope.description(), history.changelog.topic()).listPartitions().stream()
+                .sorted(Comparator.comparing(
+                        changelog -> Collections.disjoint(scope.listProducerIds(changelog), ownProducerIds)))
+                .toList();
     }
 
-    /** Gives the partition and the offset of an orphan. Requires that the task's sessions are fenced. */
-    static CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> findOrphan(TaskHistory history, Scope scope) {
-        SharedOrphanSearch search = new SharedOrphanSearch(history, scope);
-        return history.findCheckpoint()
-                // An operator's baseline supersedes the evidence so far, and older releases bound no search.
-                .thenCompose(checkpoint -> checkpoint
-                                .map(found -> found.epochs().generation() == scope.generation())
-                                .orElseGet(() -> scope.generation() == 0
-                                        && !search.ownProducerIds.isEmpty()
-                                        && history.findOldCommitOffset().isEmpty())
-                        ? search.readOutputs(checkpoint)
-                        : completedFuture(null))
+    /** Gives the partition and the offset of an orphan in {@code topics}. */
+    static CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> findOrphan(OrphanScope scope, List<String> topics) {
+        SharedOrphanSearch search = new SharedOrphanSearch(scope);
+        List<TopicPartition> outputs = topics.stream()
+                .flatMap(topic -> PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
+                .toList();
+        return scope.history()
+                .findCheckpoint()
+                // Older releases bound no search.
+                .thenCompose(checkpoint -> checkpoint.isEmpty() && scope.history().findOldCommitOffset().isPresent()
+                        ? completedFuture(null)
+                        : search.readEach(outputs, output -> search.selectRange(output, checkpoint)))
+                .thenCompose(done -> search.readReceipts())
+                .thenCompose(done -> search.readEach(List.copyOf(search.ranges.keySet()), search::readOutput))
                 .thenCompose(done -> search.removeForeignProducers())
-                .thenCompose(done -> search.removeReceiptedTransactions())
-                .thenCompose(done -> search.readChangelogs())
+                .thenCompose(done -> search.readEach(search.changelogs, search::countIndexedRecords))
                 .thenApply(done -> search.candidates.entrySet().stream()
                         .findFirst()
-                        .map(orphan -> Map.entry(
-                                orphan.getKey().output(), orphan.getValue().firstOffset())));
-    }
-
-    private CompletableFuture<Void> readOutputs(Optional<AuditCheckpoint> checkpoint) {
-        return history.findCommit(history.endOffset).thenCompose(last -> {
-            int firstSession = last.map(commit -> getSessionIndex(ownProducerIds.indexOf(commit.id.producerId()))
-                            + (commit.predatesCheckpoints() ? 1 : 0))
-                    .orElse(0);
-            List<Long> latestIds = ownProducerIds.stream()
-                    .filter(id -> getSessionIndex(ownProducerIds.indexOf(id)) >= firstSession)
-                    .toList();
-            return readEach(scope.outputs(), output -> {
-                long start =
-                        checkpoint.map(found -> found.findHighWatermark(output)).orElse(-1L);
-                return start < 0 && latestIds.isEmpty()
-                        ? completedFuture(null)
-                        : reader.findEndOffset(output).thenCompose(end -> {
-                            boolean isFiltered = end - start
-                                    > MAX_UNFILTERED_OFFSET_COUNT
-                                            / scope.outputs().size();
-                            // Without an anchor, the range can have results from before a reset or an upgrade.
-                            return readOutput(
-                                    output,
-                                    new OffsetRange(
-                                            Math.max(
-                                                    Math.max(0, start),
-                                                    end
-                                                            - MAX_OFFSET_COUNT
-                                                                    / scope.outputs()
-                                                                            .size()),
-                                            end),
-                                    id -> latestIds.contains(id)
-                                            || (start >= 0 && !(isFiltered && listedProducerIds.contains(id))));
-                        });
-            });
-        });
+                        .map(orphan -> Map.entry(orphan.getKey().output(), orphan.getValue().firstOffset())));
     }
 
     private CompletableFuture<Void> readEach(
@@ -130,114 +93,118 @@ public final class SharedOrphanSearch {
                         : completedFuture(false)));
     }
 
-    private CompletableFuture<Void> readOutput(TopicPartition output, OffsetRange range, LongPredicate isSelected) {
-        return OrphanResultSearch.scanTransactions(reader, output, range, trace -> {
-            BatchHeader first = trace.batches().get(0);
-            BatchHeader last = trace.batches().get(trace.batches().size() - 1);
-            if (trace.isCommitted() && isSelected.test(first.producerId())) {
-                candidates.put(
-                        new Key(last.getTransactionId(), output),
-                        new Candidate(
-                                first.baseOffset(), last.baseSequence() + last.lastOffset() - last.baseOffset() + 1));
+    private CompletableFuture<Void> selectRange(TopicPartition output, Optional<AuditCheckpoint> checkpoint) {
+        Anchor anchor = checkpoint.map(found -> found.findAnchor(output)).orElse(Anchor.NONE);
+        if (anchor.highWatermark() < 0 && (checkpoint.isPresent() || !scope.mayLackAllRecords())) {
+            if (ownProducerIds.isEmpty()) {
+                return completedFuture(null);
             }
-        });
-    }
-
-    private CompletableFuture<Void> removeForeignProducers() {
-        List<Long> unlistedIds = candidates.keySet().stream()
-                .map(key -> key.transaction().producerId())
-                .distinct()
-                .filter(id -> !listedProducerIds.contains(id))
-                .toList();
-        return EvidenceReader.runAll(
-                unlistedIds,
-                id -> reader.isSessionProducer(id, List.of())
-                        .thenAccept(isSession -> candidates
-                                .keySet()
-                                .removeIf(key -> !isSession && key.transaction().producerId() == id)));
+            unboundedOutputs.add(output);
+        }
+        long nowMs = reader.getNowMs();
+        // After an election the output can have reused offsets below the anchor.
+        return reader.sendRequest(
+                        "find the leader epochs of " + output,
+                        log -> scope.monitor().findEpochEnd(output, anchor.leaderEpoch(), nowMs))
+                .thenAcceptBoth(
+                        reader.findEndOffset(output),
+                        (epochEnd, end) -> ranges.put(
+                                output, new OffsetRange(Math.max(0, Math.min(end, Math.min(anchor.highWatermark(), epochEnd))), end)));
     }
 
     /**
      * One request stores all receipts of a transaction. So while any task has one of it or of a successor, each task's own
      * receipt shows its loss, unless the delayed request of an earlier session has replaced it.
      */
-    private CompletableFuture<Void> removeReceiptedTransactions() {
-        if (candidates.isEmpty()) {
-            return completedFuture(null);
-        }
-        return reader.sendRequest("read the write receipts", log -> log.fetchPublishedOffsets(listChangelogs()))
+    private CompletableFuture<Void> readReceipts() {
+        return reader.sendRequest("read the write receipts", log -> log.fetchPublishedOffsets(changelogs))
                 .thenAccept(offsets -> {
-                    Map<Long, Integer> receiptEpochs = new HashMap<>();
+                    int ownSession = Optional.ofNullable(offsets.get(history.changelog))
+                            .flatMap(WriteReceipt::decodeOffset)
+                            .map(receipt -> findSessionIndex(receipt.transaction()))
+                            .orElse(Integer.MAX_VALUE);
                     offsets.values().stream()
                             .flatMap(offset -> WriteReceipt.decodeOffset(offset).stream())
                             .flatMap(receipt -> receipt.listAppends().stream())
-                            .forEach(append -> receiptEpochs.merge(
-                                    append.transaction().producerId(),
-                                    append.transaction().producerEpoch(),
-                                    Math::max));
-                    int ownReceiptIndex = Optional.ofNullable(offsets.get(history.changelog))
-                            .flatMap(WriteReceipt::decodeOffset)
-                            .map(receipt ->
-                                    ownProducerIds.indexOf(receipt.transaction().producerId()))
-                            .orElse(ownProducerIds.size());
-                    candidates
-                            .keySet()
-                            .removeIf(key -> key.transaction().producerEpoch()
-                                            <= receiptEpochs.getOrDefault(
-                                                    key.transaction().producerId(), -1)
-                                    && getSessionIndex(ownProducerIds.indexOf(
-                                                    key.transaction().producerId()))
-                                            <= getSessionIndex(ownReceiptIndex));
+                            .map(WriteReceipt.Append::transaction)
+                            .filter(transaction -> findSessionIndex(transaction) <= ownSession)
+                            .forEach(transaction ->
+                                    receiptEpochs.merge(transaction.producerId(), transaction.producerEpoch(), Math::max));
                 });
     }
 
-    private static int getSessionIndex(int producerIndex) {
-        return Math.floorDiv(producerIndex, TransactionWriter.MAX_TURN_COUNT + 1);
+    /** Returns -1 unless the control topic lists its session for this task. */
+    private int findSessionIndex(TransactionId transaction) {
+        return Math.floorDiv(ownProducerIds.indexOf(transaction.producerId()), TransactionWriter.MAX_TURN_COUNT + 1);
     }
 
-    /** Lists first the tasks that have shared a session with this one. */
-    private List<TopicPartition> listChangelogs() {
-        return IntStream.range(0, scope.producerIds().size())
-                .boxed()
-                .sorted(Comparator.comparing(
-                        task -> Collections.disjoint(scope.producerIds().get(task), ownProducerIds)))
-                .map(task -> new TopicPartition(history.changelog.topic(), task))
-                .toList();
+    private CompletableFuture<Void> readOutput(TopicPartition output) {
+        return OrphanResultSearch.scanTransactions(reader, output, Objects.requireNonNull(ranges.get(output)), trace -> {
+            BatchHeader last = trace.batches().get(trace.batches().size() - 1);
+            // Without an anchor, the range can have results from before a reset.
+            if (trace.isCommitted()
+                    && last.producerEpoch() > receiptEpochs.getOrDefault(last.producerId(), -1)
+                    && (!unboundedOutputs.contains(output) || ownProducerIds.contains(last.producerId()))) {
+                candidates.put(
+                        new Key(last.getTransactionId(), output),
+                        new Candidate(trace.batches().get(0).baseOffset(), Trace.getEndSequence(last)));
+            }
+        });
     }
 
-    private CompletableFuture<Void> readChangelogs() {
-        return readEach(
-                candidates.isEmpty() ? List.of() : listChangelogs(),
-                changelog -> candidates.isEmpty()
-                        ? completedFuture(null)
-                        : reader.findEndOffset(changelog)
-                                .thenCompose(end -> countIndexedRecords(
-                                        new TaskHistory(reader, changelog, history.changelogId, end))));
+    private CompletableFuture<Void> removeForeignProducers() {
+        Set<Long> unlistedIds = new LinkedHashSet<>();
+        candidates.keySet().forEach(key -> unlistedIds.add(key.transaction().producerId()));
+        changelogs.forEach(changelog -> scope.listProducerIds(changelog).forEach(unlistedIds::remove));
+        return EvidenceReader.runAll(
+                unlistedIds,
+                id -> scope.mayBeSessionProducer(id)
+                        .thenAccept(isSession -> candidates
+                                .keySet()
+                                .removeIf(key -> !isSession && key.transaction().producerId() == id)));
     }
 
-    /** A changelog whose history does not reach back to the candidates can have had any of them. */
-    private CompletableFuture<Void> countIndexedRecords(TaskHistory other) {
-        Map<TopicPartition, Long> firstOffsets = new HashMap<>();
-        candidates.forEach((key, candidate) -> firstOffsets.merge(key.output(), candidate.firstOffset(), Math::min));
-        return other.findCheckpoint(checkpoint -> firstOffsets.entrySet().stream()
-                        .allMatch(first -> checkpoint.findHighWatermark(first.getKey()) <= first.getValue()))
-                .thenCompose(checkpoint -> {
-                    if (checkpoint.isEmpty()
-                            && (other.findOldCommitOffset().isPresent() || other.batches.hasGapAfter(0))) {
-                        candidates.clear();
-                        return completedFuture(List.<LoggedTransaction>of());
-                    }
-                    return other.readTransactions(
-                            checkpoint.map(AuditCheckpoint::position).orElse(0L));
-                })
-                .thenAccept(transactions -> transactions.forEach(transaction -> transaction
-                        .getRanges()
-                        .forEach((output, range) -> candidates.computeIfPresent(
-                                new Key(transaction.id, output),
-                                (key, candidate) -> candidate.uncountedRecordCount() <= range.recordCount()
-                                        ? null
-                                        : new Candidate(
-                                                candidate.firstOffset(),
-                                                candidate.uncountedRecordCount() - range.recordCount())))));
+    /** Reads {@code changelog} backwards, and keeps only the part between two checkpoints in memory. */
+    private CompletableFuture<Void> countIndexedRecords(TopicPartition changelog) {
+        return candidates.isEmpty()
+                ? completedFuture(null)
+                : reader.findEndOffset(changelog).thenApply(AtomicLong::new).thenCompose(position -> {
+                    Map<TopicPartition, Long> countedOffsets = new HashMap<>();
+                    return reader.repeatWhile(() -> countInterval(
+                            new TaskHistory(reader, changelog, history.changelogId, position.get()), position, countedOffsets));
+                });
+    }
+
+    /**
+     * Gives whether an earlier transaction can be a candidate. All of the changelog's results in an output are counted from its
+     * entry of {@code countedOffsets} on.
+     */
+    private CompletableFuture<Boolean> countInterval(
+            TaskHistory interval, AtomicLong position, Map<TopicPartition, Long> countedOffsets) {
+        Predicate<Map.Entry<Key, Candidate>> mayPrecede = candidate -> candidate.getValue().firstOffset()
+                < countedOffsets.getOrDefault(candidate.getKey().output(), Long.MAX_VALUE);
+        return interval.findCheckpoint().thenCompose(checkpoint -> {
+            position.set(checkpoint.map(AuditCheckpoint::position).or(interval::findOldCommitOffset).orElse(0L));
+            return interval.readTransactions(position.get()).thenApply(transactions -> {
+                transactions.forEach(this::countRecords);
+                if (interval.batches.hasGapAfter(position.get()) || (checkpoint.isEmpty() && position.get() > 0)) {
+                    // A changelog that does not reach back to a candidate can have had it.
+                    candidates.entrySet().removeIf(mayPrecede);
+                }
+                checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
+                    Anchor anchor = found.findAnchor(output);
+                    countedOffsets.merge(output, anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(), Math::min);
+                }));
+                return checkpoint.isPresent() && candidates.entrySet().stream().anyMatch(mayPrecede);
+            });
+        });
+    }
+
+    private void countRecords(LoggedTransaction transaction) {
+        transaction.getRanges().forEach((output, range) -> candidates.computeIfPresent(
+                new Key(transaction.id, output),
+                (key, candidate) -> candidate.uncountedRecordCount() <= range.recordCount()
+                        ? null
+                        : new Candidate(candidate.firstOffset(), candidate.uncountedRecordCount() - range.recordCount())));
     }
 }

@@ -49,6 +49,9 @@ public final class TaskAudit {
     /** Of a topic with more partitions, a task tracks only those that it reports on or has written. */
     private static final int MAX_TRACKED_PARTITION_COUNT = 16;
 
+    /** An idle task appends a checkpoint after this many offsets of shared outputs, which bounds their search. */
+    private static final long MAX_IDLE_OFFSET_COUNT = 1 << 22;
+
     private static final long RETRY_DELAY_MS = 5_000;
     /** A partition that has lost its tail may never reach the end that it reported. */
     static final long PROGRESS_TIMEOUT_MS = 30_000;
@@ -75,7 +78,7 @@ public final class TaskAudit {
     private final Map<String, PartitionMonitor.Epochs> epochsByTopic = new HashMap<>();
     private final List<String> sharedTopics;
     private final long barrierOffset;
-    private final long generation;
+    
     private final int taskCount;
     private EvidenceReader reader;
     private @Nullable CompletableFuture<?> round;
@@ -85,12 +88,13 @@ public final class TaskAudit {
     private @Nullable Stall blockedOutput;
     private Set<TopicPartition> sealedPartitions = Set.of();
     private int changelogEpoch = -1;
-    private boolean hasChangelogElection;
+    private @Nullable OrphanScope orphanScope;
     private boolean mayHaveOrphans;
     private long changelogEnd;
     private long checkpointPosition = -1;
     private @Nullable CommitPoint auditedCommit;
     private long nextRoundMs;
+    private long checkpointEndSum;
     private long sealedCount;
     private long confirmedCount;
 
@@ -99,9 +103,8 @@ public final class TaskAudit {
         this.context = context;
         scheduling = changelog.scheduling();
         reader = history.reader;
-        sharedTopics = topics.shared();
-        ControlRecord.Baseline baseline = context.control().getBaseline(getTask());
-        generation = baseline == null ? 0 : baseline.generation();
+        sharedTopics = topics.shared().stream().filter(context.description().topics()::containsKey).toList();
+        
         taskCount = Objects.requireNonNull(
                         context.description().topics().get(changelog.partition().topic()))
                 .getPartitionCount();
@@ -110,7 +113,7 @@ public final class TaskAudit {
         outputs = new OutputAudit(context.description(), context.managedTopics(), context.monitor());
         context.description().topics().forEach((name, topic) -> {
             if (sharedTopics.contains(name)) {
-                writablePartitions.add(new PartitionRange(name, topic.id(), 0, topic.getPartitionCount()));
+                writablePartitions.add(PartitionRange.createForTopic(context.description(), name));
             } else if (topics.exclusive().contains(name)) {
                 writablePartitions.add(new PartitionRange(name, topic.id(), getTask(), getTask() + 1));
             }
@@ -158,50 +161,26 @@ public final class TaskAudit {
                                 .thenCompose(done -> outputs.auditPartitions(history, scheduling.getNowMs()))
                                 .thenAccept(unaudited -> {})
                         : completedFuture(null));
-        long passedMs = scheduling.getNowMs();
-        return reader.sendRequest(
-                        "find the leader epoch of " + changelog.partition(),
-                        log -> context.monitor().findLeaderEpoch(changelog.partition(), passedMs))
-                .thenCombine(stated, (epoch, candidates) -> {
-                    changelogEpoch = epoch;
+        return OrphanScope.fetchScope(history, last, context.control(), context.description(), context.monitor())
+                .thenAcceptBoth(tail, (scope, transactions) -> {
+                    orphanScope = scope;
+                    changelogEpoch = scope.leaderEpoch();
                     updateEpochs(epochs.outputHash());
-                    boolean isAudited = candidates.stream().anyMatch(candidate -> candidate.changelogEpoch() == epoch);
-                    hasChangelogElection = epoch > 0 && !isAudited;
-                    return !isAudited;
-                })
-                // Without its output index, an aborted transaction can have committed results.
-                .thenAcceptBoth(
-                        tail,
-                        (isUnaudited, transactions) ->
-                                mayHaveOrphans = isUnaudited || transactions.size() > (last == null ? 0 : 1));
+                    // Without its output index, an aborted transaction can have committed results.
+                    mayHaveOrphans = !scope.isAudited() || transactions.size() > (last == null ? 0 : 1);
+                });
     }
 
     /** Starts the searches for orphan results that {@code check} needs, after the result of {@link #startAcquisition}. */
-    public void startSearches(
-            LostCommitCheck check, TaskHistory history, List<LostCommitCheck.OutputEnd> exclusiveOutputs) {
+    public void startSearches(LostCommitCheck check, List<LostCommitCheck.OutputEnd> exclusiveOutputs) {
+        OrphanScope scope = Objects.requireNonNull(orphanScope);
         for (LostCommitCheck.OutputEnd end : exclusiveOutputs) {
             outputs.getPartition(new TopicPartition(end.topic(), getTask())).observeEnd(end.offset());
             if (mayHaveOrphans) {
-                check.startSearch(
-                        history,
-                        end,
-                        context.control().getProducerIds(getTask(), history.changelogId),
-                        /* awaitsMarkers= */ hasChangelogElection);
+                check.startSearch(scope, end, /* awaitsMarkers= */ scope.hasElection());
             }
         }
-        if (hasChangelogElection && !sharedTopics.isEmpty()) {
-            check.startSharedSearch(
-                    history,
-                    new SharedOrphanSearch.Scope(
-                            writablePartitions.stream()
-                                    .filter(range -> sharedTopics.contains(range.topic()))
-                                    .flatMap(range -> range.listPartitions().stream())
-                                    .toList(),
-                            IntStream.range(0, taskCount)
-                                    .mapToObj(task -> context.control().getProducerIds(task, history.changelogId))
-                                    .toList(),
-                            generation));
-        }
+        check.startSharedSearch(scope, sharedTopics);
     }
 
     /** Returns whether the task may run. Throws {@link LogDamageException} if it has lost results. */
@@ -278,7 +257,7 @@ public final class TaskAudit {
     public void startFinalRound() {
         round = null;
         if (sealedCount == confirmedCount
-                && changelogEnd > Math.max(barrierOffset, checkpointPosition)
+                && (changelogEnd > Math.max(barrierOffset, checkpointPosition) || (checkpointPosition < 0 && !sharedTopics.isEmpty()))
                 && getCommitHeader() != null) {
             startRound(Clock.computeNextTickMs(scheduling.getNowMs() + FINAL_MARKER_DELAY_MS, FINAL_MARKER_DELAY_MS));
         }
@@ -329,9 +308,10 @@ public final class TaskAudit {
                     }
                     return completedFuture(null);
                 }
-                // A transaction in flight can have results below the anchors' high watermarks, or of an earlier epoch.
-                long awaitedCount = sealedCount;
-                return reader.waitUntil(() -> confirmedCount >= awaitedCount && currentEpochs.isDone())
+                return outputs.updateEnds(reader, sharedTopics, markerDeadlineMs).thenCompose(done -> {
+   // A transaction in flight can have results below the anchors' high watermarks, or of an earlier epoch.
+   long awaitedCount = sealedCount;
+   return reader.waitUntil(() -> confirmedCount >= awaitedCount && currentEpochs.isDone()); })
                         .thenCompose(confirmed -> appendCheckpoint(history))
                         .thenAccept(isStored -> auditedCommit = isStored ? coveredCommit : auditedCommit);
             });
@@ -353,14 +333,15 @@ public final class TaskAudit {
         }
         AuditedEpochs previous = epochs;
         updateEpochs(hashAuditedEpochs());
-        checkpointPosition = epochs.equals(previous) ? checkpointPosition : -1;
+        long endSum = outputs.sumEnds(sharedTopics);
+ if (!epochs.equals(previous) || endSum - checkpointEndSum > MAX_IDLE_OFFSET_COUNT) { checkpointPosition = -1; }
         if (checkpointPosition == history.endOffset || !context.hasCheckpoints()) {
             return completedFuture(true);
         }
         return reader.waitForAttempt(outputs.appendCheckpoint(changelog.log(), history, epochs))
                 .thenApply(position -> {
                     position.ifPresent(stored -> {
-                        checkpointPosition = stored;
+                        checkpointPosition = stored; checkpointEndSum = endSum;
                         outputs.recordCheckpoint();
                     });
                     return position.isPresent();
@@ -394,7 +375,7 @@ public final class TaskAudit {
     }
 
     private void updateEpochs(int outputHash) {
-        epochs = new AuditedEpochs(changelogEpoch, outputHash, generation);
+        epochs = new AuditedEpochs(changelogEpoch, outputHash);
         header = null;
     }
 

@@ -169,22 +169,14 @@ public final class TaskHistory {
                 .thenApply(done -> decoded.get(0));
     }
 
+    /** Gives the latest checkpoint. */
     CompletableFuture<Optional<AuditCheckpoint>> findCheckpoint() {
-        return findCheckpoint(checkpoint -> true);
+        return readBackWhile(() -> getCheckpoint().isEmpty() && findOldCommitOffset().isEmpty(), -1)
+                .thenApply(done -> getCheckpoint());
     }
 
-    /** Gives the latest checkpoint that {@code filter} accepts. */
-    CompletableFuture<Optional<AuditCheckpoint>> findCheckpoint(Predicate<AuditCheckpoint> filter) {
-        return readBackWhile(
-                        () -> getCheckpoint(filter).isEmpty()
-                                && findOldCommitOffset().isEmpty(),
-                        -1)
-                .thenApply(done -> getCheckpoint(filter));
-    }
-
-    private Optional<AuditCheckpoint> getCheckpoint(Predicate<AuditCheckpoint> filter) {
-        return AuditCheckpoint.joinParts(checkpointParts.values())
-                .filter(filter)
+    private Optional<AuditCheckpoint> getCheckpoint() {
+        return AuditCheckpoint.joinParts(checkpointParts.headMap(endOffset).values())
                 .reduce((first, second) -> first.position() > second.position() ? first : second);
     }
 
@@ -207,7 +199,7 @@ public final class TaskHistory {
                                         .limit(1)
                                         .map(LoggedTransaction::getAuditedEpochs)
                                         .filter(Objects::nonNull),
-                                getCheckpoint(checkpoint -> true).map(AuditCheckpoint::epochs).stream())
+                                getCheckpoint().map(AuditCheckpoint::epochs).stream())
                         .toList());
     }
 

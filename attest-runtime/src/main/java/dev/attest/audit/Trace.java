@@ -28,14 +28,18 @@ record Trace(List<BatchHeader> batches, @Nullable BatchHeader marker, long gapEn
         return batches.isEmpty() ? 0 : batches.get(batches.size() - 1).lastOffset() + 1;
     }
 
+    /** Returns the sequence number after the last record of {@code batch}. */
+    static long getEndSequence(BatchHeader batch) {
+        return batch.baseSequence() + batch.lastOffset() - batch.baseOffset() + 1;
+    }
+
     /** Returns whether the partition has all {@code recordCount} sequence numbers from {@code firstSequence} on. */
     boolean hasRecords(long firstSequence, long recordCount) {
         long presentCount = 0;
         for (BatchHeader batch : batches) {
-            long endSequence = batch.baseSequence() + batch.lastOffset() - batch.baseOffset() + 1;
             presentCount += Math.max(
                     0,
-                    Math.min(endSequence, firstSequence + recordCount) - Math.max(batch.baseSequence(), firstSequence));
+                    Math.min(getEndSequence(batch), firstSequence + recordCount) - Math.max(batch.baseSequence(), firstSequence));
         }
         return presentCount >= recordCount;
     }

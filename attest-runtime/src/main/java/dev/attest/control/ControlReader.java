@@ -256,6 +256,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public boolean hasElectionSinceIdentity() {
+        return visible.hasElectionSinceIdentity();
+    }
+
+    @Override
     public List<Long> getProducerIds(int partition, UUID changelogId) {
         return visible.getProducerIds(partition, changelogId);
     }

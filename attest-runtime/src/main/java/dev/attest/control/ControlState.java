@@ -56,6 +56,7 @@ public final class ControlState implements ControlView {
     private volatile @Nullable Agreement agreement;
     private volatile long position;
     private volatile int leaderEpoch;
+    private volatile int identityEpoch;
     private volatile long taskChangePosition;
     private boolean hasLoggedForeignRecord;
 
@@ -81,6 +82,9 @@ public final class ControlState implements ControlView {
                 }
             } else if (affected != null) {
                 replaceRecord(affected, added != null, changedPartitions);
+                if (affected.value() instanceof Identity) {
+                    identityEpoch = record.leaderEpoch().orElse(batch.next().leaderEpoch());
+                }
                 if (mayChangeAgreement(affected.value())) {
                     updateAgreement(record.offset());
                 }
@@ -335,8 +339,11 @@ public final class ControlState implements ControlView {
     }
 
     @Override
-    public int getLeaderEpoch() {
-        return leaderEpoch;
+    public int getLeaderEpoch() { return leaderEpoch; }
+
+    @Override
+    public boolean hasElectionSinceIdentity() {
+        return leaderEpoch > Math.max(0, identityEpoch);
     }
 
     @Override

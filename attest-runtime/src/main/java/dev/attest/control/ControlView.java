@@ -14,6 +14,11 @@ public interface ControlView {
     /** Returns the leader epoch of the last record read, or 0. Values read after this call reflect at least that record. */
     int getLeaderEpoch();
 
+    /** Returns whether a leader election follows the last identity record, so that any later record can be lost. */
+    default boolean hasElectionSinceIdentity() {
+        return false;
+    }
+
     /** Returns the same instance until a record changes the task. */
     TaskControl getTask(int partition);
 

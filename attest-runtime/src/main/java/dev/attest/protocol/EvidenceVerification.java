@@ -45,7 +45,6 @@ public final class EvidenceVerification {
 
     /** The checks that start together at the barrier, and share their reads of the changelog. */
     private record Checks(
-            TaskHistory history,
             TaskAudit audit,
             CompletableFuture<Optional<Tear>> tear,
             CompletableFuture<Void> epochComparison) {}
@@ -170,7 +169,6 @@ public final class EvidenceVerification {
                             program.getTopics().managed(),
                             auditIntervalMs));
             checks = new Checks(
-                    history,
                     audit,
                     TearCheck.findTear(history, last == null ? 0 : last.offset(), outputs),
                     audit.startAcquisition(history, last, claimMs));
@@ -221,10 +219,9 @@ public final class EvidenceVerification {
             finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
             if (finding == null) {
                 awaited = "the audit of its results";
-                if (!getAudit().pollAcquisition()) {
-                    return Status.PENDING;
-                }
-                hasEnded = true;
+                if (!getAudit().pollAcquisition()) { return Status.PENDING; } 
+// An operator can accept this finding only after any lost results.
+ finding = check.findSharedEvidence(); } if (finding == null) { hasEnded = true;
                 updateBaseline(check.getBaseline(), barrier);
                 return Status.ENDED;
             }
@@ -252,7 +249,7 @@ public final class EvidenceVerification {
                 && reader.poll(startChecks(barrier).epochComparison())
                 && outputEndRequests.values().stream().allMatch(Request::poll)) {
             barrierOffset = barrier.getOffset();
-            check = startCheck(barrier);
+            check = startCheck();
         }
     }
 
@@ -324,7 +321,7 @@ public final class EvidenceVerification {
                 .id();
     }
 
-    private LostCommitCheck startCheck(PassedBarrier barrier) {
+    private LostCommitCheck startCheck() {
         CommitPoint last = follower.getCopy().getLastCommit();
         OutputTopics outputs = classifyOutputs();
         sharedOutputAppends = outputs.shared().stream()
@@ -354,7 +351,7 @@ public final class EvidenceVerification {
                 ownership.control().findConfirmedPosition(changelog.partition().partition()),
                 last == null ? InputProgress.INITIAL : last.header().progress(),
                 monitor.getDescription()));
-        getAudit().startSearches(started, startChecks(barrier).history(), outputEnds);
+        getAudit().startSearches(started, outputEnds);
         return started;
     }
 

@@ -87,6 +87,7 @@ public final class KafkaLog implements Log {
 
     private final Map<String, Integer> maxMessageBytes = new ConcurrentHashMap<>();
     private final Map<String, Integer> minInSyncCounts = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<List<String>>> pendingIdLookups = new ConcurrentHashMap<>();
     private final Set<Client> children = ConcurrentHashMap.newKeySet();
     private boolean isClosed;
 
@@ -479,6 +480,13 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Boolean> isForgottenProducer(long producerId) {
+        return listTransactionalIds(producerId).thenCompose(ids -> ids.isEmpty()
+            ? Futures.translateFailure("check the access to other transactional IDs", () -> TransactionalIdLookup.mayDescribeAllIds(requests))
+            : CompletableFuture.completedFuture(false));
+    }
+
+    @Override
     public CompletableFuture<List<UUID>> listSessionIds() {
         return Futures.translateFailure(
                 "list the transactional IDs",
@@ -520,13 +528,18 @@ public final class KafkaLog implements Log {
     }
 
     private CompletableFuture<Optional<String>> findSessionTransactionalId(long producerId) {
-        return Futures.translateFailure(
-                "find the transactional ID of producer ID " + producerId,
-                () -> TransactionalIdLookup.listTransactionalIds(requests, producerId)
-                        .thenApply(states -> states.stream()
-                                .map(state -> state.transactionalId())
+        return listTransactionalIds(producerId).thenApply(ids -> ids.stream()
                                 .filter(id -> topics.findSessionId(id).isPresent())
-                                .findFirst()));
+                                .findFirst());
+    }
+
+    /** The tasks of a failed session ask for the same producer IDs, so they share a pending lookup. */
+    private CompletableFuture<List<String>> listTransactionalIds(long producerId) {
+        CompletableFuture<List<String>> lookup = pendingIdLookups.computeIfAbsent(producerId, id -> Futures.translateFailure(
+                "find the transactional ID of producer ID " + id,
+                () -> TransactionalIdLookup.listTransactionalIds(requests, id)
+                        .thenApply(states -> states.stream().map(state -> state.transactionalId()).toList())));
+        return lookup.whenComplete((ids, failure) -> pendingIdLookups.remove(producerId, lookup));
     }
 
     @Override

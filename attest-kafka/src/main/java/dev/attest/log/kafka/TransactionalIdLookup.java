@@ -1,4 +1,7 @@
 package dev.attest.log.kafka;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
@@ -53,6 +56,15 @@ final class TransactionalIdLookup {
                                     .flatMap(answer -> answer.join().stream())
                                     .toList()));
         });
+    }
+
+    /** Asks for the coordinator of an ID that no literal or prefixed ACL names. That changes nothing on the brokers. */
+    static CompletableFuture<Boolean> mayDescribeAllIds(RequestLoop loop) {
+        var request = new FindCoordinatorRequestData()
+                .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+                .setCoordinatorKeys(List.of("~attest-access-check"));
+        return loop.call(Route.ANY_BROKER, POLICY, new FindCoordinatorRequest.Builder(request), response ->
+                ((FindCoordinatorResponse) response).coordinators().get(0).errorCode() != Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
     }
 
     /** Returns {@code states} if the coordinators are still those of {@code before}. */

@@ -68,6 +68,7 @@ public final class SimulatedCluster {
     private final Map<String, Topic> topics = new LinkedHashMap<>();
     private final Map<UUID, TransactionalId> transactionalIds = new LinkedHashMap<>();
     private final Set<Long> forgottenProducerIds = new HashSet<>();
+    private final Set<Long> foreignProducerIds = new HashSet<>();
     private final SimulatedOffsetLog offsetLog = new SimulatedOffsetLog();
     private final Set<SimulatedTransaction> foreignTransactions = new HashSet<>();
     private final Map<String, SimulatedOffsetLog> namedOffsetLogs = new HashMap<>();
@@ -213,6 +214,7 @@ public final class SimulatedCluster {
         SimulatedTransaction transaction =
                 new SimulatedTransaction(this, null, new TransactionId(producerId, 0), () -> {});
         foreignTransactions.add(transaction);
+        foreignProducerIds.add(producerId);
         return transaction;
     }
 
@@ -337,6 +339,13 @@ public final class SimulatedCluster {
                 .findFirst()
                 .map(id -> SessionIds.getSessionId(id.getProducerId()))
                 .filter(sessionId -> Objects.equals(applicationIdsBySession.get(sessionId), applicationId));
+    }
+
+    /** The ID of a producer from {@link #beginTransaction} is never forgotten. */
+    boolean isForgottenProducer(long producerId) {
+        return !foreignProducerIds.contains(producerId)
+                && (forgottenProducerIds.contains(producerId)
+                        || transactionalIds.values().stream().noneMatch(id -> id.getKafkaProducerId() == producerId));
     }
 
     public SimulatedTransactionLog getTransactionLog() {

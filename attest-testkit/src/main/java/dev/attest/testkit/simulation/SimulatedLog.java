@@ -311,6 +311,11 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Boolean> isForgottenProducer(long producerId) {
+        return connection.call(new Route(Route.Kind.ADMIN, "transactions"), DELIVERY_TIMEOUT_MS, () -> cluster.isForgottenProducer(producerId));
+    }
+
+    @Override
     public CompletableFuture<List<UUID>> listSessionIds() {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "transactions"),

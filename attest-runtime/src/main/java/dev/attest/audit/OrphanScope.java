@@ -1,0 +1,69 @@
+package dev.attest.audit;
+import dev.attest.store.CommitPoint;
+import java.util.concurrent.CompletableFuture;
+import dev.attest.control.ControlView;
+import java.util.List;
+import dev.attest.log.LogDescription;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.TopicPartition;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/**
+ * What the searches for the results of a task's lost commits share.
+ *
+ * @param isAudited whether an owner has checked the changelog in its present {@code leaderEpoch}
+ */
+public record OrphanScope(
+        TaskHistory history,
+        ControlView control,
+        LogDescription description,
+        PartitionMonitor monitor,
+        int leaderEpoch,
+        boolean isAudited) {
+
+    /** Compares the changelog's leader epoch with those that the commit {@code last} and later checkpoints state. */
+    public static CompletableFuture<OrphanScope> fetchScope(
+            TaskHistory history,
+            @Nullable CommitPoint last,
+            ControlView control,
+            LogDescription description,
+            PartitionMonitor monitor) {
+        long nowMs = history.reader.getNowMs();
+        return history.reader
+                .sendRequest(
+                        "find the leader epoch of " + history.changelog,
+                        log -> monitor.findLeaderEpoch(history.changelog, nowMs))
+                .thenCombine(
+                        history.listAuditedEpochs(last == null ? 0 : last.offset()),
+                        (epoch, stated) -> new OrphanScope(
+                                history,
+                                control,
+                                description,
+                                monitor,
+                                epoch,
+                                stated.stream().anyMatch(epochs -> epochs.changelogEpoch() == epoch)));
+    }
+
+    /** Returns whether the changelog can have lost commits. */
+    boolean hasElection() { return leaderEpoch > 0 && !isAudited; }
+
+    /** Returns those of the latest sessions of the task of {@code changelog}, oldest first. */
+    List<Long> listProducerIds(TopicPartition changelog) {
+        return control.getProducerIds(changelog.partition(), history.changelogId);
+    }
+
+    /** Returns whether the task can have written results although neither the changelog nor the control topic shows it. */
+    boolean mayLackAllRecords() {
+        return hasElection() && control.hasElectionSinceIdentity();
+    }
+
+    /** The records that attribute a producer ID can be lost with the commits, so one that Kafka has forgotten counts too. */
+    CompletableFuture<Boolean> mayBeSessionProducer(long producerId) {
+        return history.reader
+                .isSessionProducer(producerId, listProducerIds(history.changelog))
+                .thenCompose(isSession -> isSession || !hasElection()
+                        ? completedFuture(isSession)
+                        : history.reader.sendRequest(
+                                "identify producer ID " + producerId, log -> log.isForgottenProducer(producerId)));
+    }
+}
