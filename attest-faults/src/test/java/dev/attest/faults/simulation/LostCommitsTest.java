@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
-import dev.attest.faults.KnownBug;
+
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
 import dev.attest.recovery.Repin;
@@ -81,7 +81,6 @@ class LostCommitsTest extends RecoveryTestBase {
     }
 
     @Test
-    @KnownBug("results after the loss")
     void noResultRepeatsAfterKafkaLosesEveryRecordOfTheProducer() {
         commitAndLoseTail();
         environment

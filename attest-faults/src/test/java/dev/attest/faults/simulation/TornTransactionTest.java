@@ -202,18 +202,28 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertThat(readLastHaltReason())
                 .contains("has lost committed results", "offsets " + lastInput + " to " + lastInput);
         assertThat(listResults(0)).last().matches(offset -> offset < lastInput);
+
+        runAction(TornTransactionTest::resumeTask);
+        assertOneResultPerInput();
     }
 
     @Test
     void deletedMarkerOfAnUnauditedTransactionHaltsTheTask() {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(true, partition -> false);
+        int resultCount = listResults(0).size();
         getOutput().deleteBefore(getOutput().getOffsets().end());
 
         restartWorker();
 
-        assertThat(readLastHaltReason())
-                .contains("can be torn", getOutput().getName().toString());
+        assertThat(readLastHaltReason()) .contains("can be torn", getOutput().getName().toString());
+
+        
+        runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
+        runAction(TornTransactionTest::resumeTask);
+        producer.stop();
+        runFor(RECOVERY_DURATION_MS);
+        assertThat(listResults(0)).isEqualTo(listInputs(0).subList(resultCount, listInputs(0).size()));
     }
 
     @ParameterizedTest

@@ -1,0 +1,161 @@
+package dev.attest.faults.simulation;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.control.ControlCodec;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
+import dev.attest.testkit.simulation.SimulatedTransaction;
+
+/** A power loss removes a session from the changelog, the control topic, the group and the coordinator, but not its results. */
+class OrphanResultTest extends LoadedFleetTestBase {
+    private static final List<Integer> TASKS = List.of(0, 1);
+    private static final long ROUND_DURATION_MS = 35_000;
+
+    /** 2 partitions are exclusive. Of 40 shared ones, a task tracks only some. */
+    private int outputPartitionCount;
+
+    @Override
+    void prepareEnvironment() {
+        environment.cluster().createTopic(getOutputTopic(), outputPartitionCount, 1 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 40})
+    void resultsOfAForgottenSessionHaltUntilTheirRepeatIsAccepted(int partitionCount) {
+        startAndStopWorker(partitionCount);
+        assertLossRepeatsNoResult();
+
+        assertThatThrownBy(() -> resumeTask(ResultPolicy.EXACT)).hasMessageContaining("--repeat-results");
+        int resultCount = countResults();
+        resumeTask(RecoveryTestBase.REPEAT);
+        runWorker();
+        assertThat(countResults()).isEqualTo(resultCount + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void lossJustAfterAResumeHaltsAgain(int partitionCount) {
+        startAndStopWorker(partitionCount);
+        assertLossRepeatsNoResult();
+        resumeTask(RecoveryTestBase.REPEAT);
+
+        assertLossRepeatsNoResult();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void resultsShowTheLossOfAllButTheIdentityRecord(int partitionCount) {
+        startAndStopWorker(partitionCount);
+        int resultCount = countResults();
+        long identityOffset = getControl().readCommitted(0).stream()
+                .filter(record -> record.value() != null && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Identity)
+                .findFirst()
+                .orElseThrow()
+                .offset();
+
+        TASKS.forEach(task -> getChangelog(task).truncateTo(0));
+        loseOtherEvidence(identityOffset + 1);
+        runWorker();
+
+        assertThat(countResults()).isEqualTo(resultCount);
+        assertThat(readLastHaltReason()).contains("whose results are in");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 40})
+    void electionsWithAnotherSystemsTransactionsHaltNothing(int partitionCount) {
+        startAndStopWorker(partitionCount);
+        int resultCount = countResults();
+        SimulatedTransaction foreign = environment.cluster().beginTransaction();
+        foreign.append(new ProducerRecord<>(getOutputTopic(), 0, null, new byte[1]));
+        foreign.commit();
+
+        TASKS.forEach(task -> getChangelog(task).electLeader());
+        getControl().electLeader();
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().forgetTransactionalIds();
+        producer.appendToAll();
+        runWorker();
+
+        assertThat(countResults()).isEqualTo(resultCount + 1 + TASKS.size());
+    }
+
+    private void startAndStopWorker(int partitionCount) {
+        outputPartitionCount = partitionCount;
+        startWorkers(1, 0, TASKS.size(), 5_000);
+        producer.stop();
+        stopWorkerAfter(5_000);
+    }
+
+    /** Task 0 commits one result in a new session, of which Kafka then keeps nothing else. */
+    private void assertLossRepeatsNoResult() {
+        long changelogEnd = getChangelog(0).getOffsets().end();
+        long controlEnd = getControl().getOffsets().end();
+        int earlierCount = countResults();
+        producer.appendTo(0);
+        runWorker();
+        int resultCount = countResults();
+        assertThat(resultCount).isGreaterThan(earlierCount);
+
+        getChangelog(0).truncateTo(changelogEnd);
+        loseOtherEvidence(controlEnd);
+        runWorker();
+
+        assertThat(countResults()).as("results after the loss").isEqualTo(resultCount);
+        assertThat(readLastHaltReason()).contains("whose results are in");
+    }
+
+    private void loseOtherEvidence(long controlEnd) {
+        getControl().truncateTo(controlEnd);
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().forgetTransactionalIds();
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+    }
+
+    private void runWorker() {
+        fleet.machines().get(0).setEnabled(true);
+        stopWorkerAfter(ROUND_DURATION_MS);
+    }
+
+    private void stopWorkerAfter(long delayMs) {
+        runFor(delayMs);
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+    }
+
+    private void resumeTask(ResultPolicy policy) {
+        assertThat(new RecoverProcess(environment, fleet, new History(environment.workload(), TASKS.size()), fleet.machines().get(0).getDisk())
+                        .runAction(log -> Resume.clearHalts(log, List.of(0), policy)))
+                .isTrue();
+    }
+
+    private int countResults() {
+        return IntStream.range(0, outputPartitionCount)
+                .map(partition -> environment.getPartition(getOutputTopic(), partition).readCommitted(0).size())
+                .sum();
+    }
+
+    private String getOutputTopic() {
+        return environment.getTopics().outputs().get(0);
+    }
+
+    private SimulatedPartition getChangelog(int task) {
+        return environment.getPartition(environment.getTopics().getChangelog(), task);
+    }
+
+    private SimulatedPartition getControl() {
+        return environment.cluster().getPartition(environment.getTopics().getControl());
+    }
+}
