@@ -1,4 +1,6 @@
 package dev.attest.recovery;
+import dev.attest.control.Agreement;
+import dev.attest.control.Definition;
 import dev.attest.store.FeatureLevel;
 import java.util.Map;
 import dev.attest.audit.OrphanScope;
@@ -163,7 +165,23 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
         }
         CommitHeader last = log.findLastCommit(partition); log.readBack(log.getControlWriter()
                 .append(new ControlRecord.Baseline(
-                        partition, generation + 1, last == null ? CommitHash.NONE : last.hash(), OutputOffsets.EMPTY)));
+                        partition, generation + 1, last == null ? CommitHash.NONE : last.hash(), fetchOutputEnds(log, partition)))); }
+
+    /** Returns the offsets from which the fenced task's later results in its exclusive outputs show the loss of their commits. */
+    static OutputOffsets fetchOutputEnds(DamagedLog log, int partition) {
+        Agreement agreement = log.getControl().getAgreement();
+        OutputOffsets offsets = OutputOffsets.EMPTY;
+        for (var topic : log.getDescription().topics().entrySet()) {
+            TopicPartition output = new TopicPartition(topic.getKey(), partition);
+            if (agreement != null
+                    && agreement.getDefinition().topics().get(output.topic()) == Definition.TopicRole.OUTPUT
+                    && partition < topic.getValue().getPartitionCount()
+                    && !log.getControl().isOutputShared(topic.getValue().id())) {
+                offsets = offsets.withOffset(topic.getValue().id(),
+                        log.waitForResult("the end of " + output, log.getSource().getLog().getHighWatermark(output)));
+            }
+        }
+        return offsets;
     }
 
     private static OutputOffsets readOutputOffsets(ChangelogSource source, int partition, CommitPoint commit) {

@@ -1,4 +1,5 @@
 package dev.attest.recovery;
+import dev.attest.changelog.OutputHeader;
 
 import dev.attest.audit.AuditedEpochs;
 import dev.attest.audit.Tear;
@@ -277,7 +278,8 @@ final class OperatorSession implements AutoCloseable {
         }
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
-        Header auditHeader = AuditedEpochs.NONE.encodeHeader();
+        List<Header> headers = List.of(AuditedEpochs.NONE.encodeHeader(), OutputHeader.encodeHeader(LostCommits.fetchOutputEnds(log, changelog.partition())));
+ int headerBytes = headers.stream().mapToInt(header -> header.key().length() + header.value().length).sum();
         List<ProducerRecord<byte[], byte[]>> unsentParts = new ArrayList<>();
         try {
             source.accept(record -> {
@@ -286,9 +288,9 @@ final class OperatorSession implements AutoCloseable {
                     unsentParts.clear();
                 }
                 unsentParts.addAll(Participant.encodeRecord(
-                        record, changelog, maxPartBytes - auditHeader.key().length() - auditHeader.value().length));
+                        record, changelog, maxPartBytes - headerBytes));
                 if (log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
-                    unsentParts.get(unsentParts.size() - 1).headers().add(auditHeader);
+                    headers.forEach(unsentParts.get(unsentParts.size() - 1).headers()::add);
                 }
             });
             long[] offsets = waitForWriter(session.commit(List.of(), unsentParts));

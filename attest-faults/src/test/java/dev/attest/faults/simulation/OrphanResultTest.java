@@ -1,4 +1,5 @@
 package dev.attest.faults.simulation;
+import org.junit.jupiter.api.Test;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.control.ControlCodec;
 import java.util.stream.IntStream;
@@ -31,8 +32,7 @@ class OrphanResultTest extends LoadedFleetTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 40})
-    void resultsOfAForgottenSessionHaltUntilTheirRepeatIsAccepted(int partitionCount) {
+    @ValueSource(ints = {3, 40}) void sharedResultsOfAForgottenSessionHaltUntilTheirRepeatIsAccepted(int partitionCount) {
         startAndStopWorker(partitionCount);
         assertLossRepeatsNoResult();
 
@@ -43,9 +43,19 @@ class OrphanResultTest extends LoadedFleetTestBase {
         assertThat(countResults()).isEqualTo(resultCount + 1);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void lossJustAfterAResumeHaltsAgain(int partitionCount) {
+    @Test
+    void exclusiveResultsOfAForgottenSessionAreReplayedWithoutARepeat() {
+        startAndStopWorker(TASKS.size());
+        assertLossRepeatsNoResult();
+
+        int resultCount = countResults();
+        resumeTask(ResultPolicy.EXACT);
+        producer.appendTo(0);
+        runWorker();
+        assertThat(countResults()).isEqualTo(resultCount + 1);
+    }
+
+    @ParameterizedTest @ValueSource(ints = {2, 3}) void lossJustAfterAResumeHaltsAgain(int partitionCount) {
         startAndStopWorker(partitionCount);
         assertLossRepeatsNoResult();
         resumeTask(RecoveryTestBase.REPEAT);
