@@ -182,6 +182,9 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Boolean> isForgottenProducer(long producerId);
 
+    /** Returns the producer that holds the last stable offset, as the leader reports it. The report can be unreplicated or stale. */
+    CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(TopicPartition partition);
+
     /** Returns each session of this application that has a transactional ID. Fails unless every coordinator answers. */
     CompletableFuture<List<UUID>> listSessionIds();
 

@@ -1,20 +1,18 @@
 package dev.attest.recovery;
-import dev.attest.control.Agreement;
-import dev.attest.control.Definition;
-import dev.attest.store.FeatureLevel;
-import java.util.Map;
-import dev.attest.audit.OrphanScope;
-import dev.attest.audit.OutputAudit;
-import dev.attest.audit.PartitionMonitor;
 
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.LostCommitCheck;
+import dev.attest.audit.OrphanScope;
+import dev.attest.audit.OutputAudit;
+import dev.attest.audit.PartitionMonitor;
 import dev.attest.audit.TaskHistory;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
+import dev.attest.control.Definition;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
 import dev.attest.log.Log;
@@ -25,8 +23,10 @@ import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -56,8 +56,16 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 control.getBaseline(partition));
         List<TopicPartition> candidates = new ArrayList<>(List.of(changelog));
         UUID changelogId = source.getIdentity(partition).changelogTopicId();
-        var scope = OrphanScope.fetchScope(new TaskHistory(reader, changelog, changelogId, source.getOffsets(partition).end()),
-            last, control, description, new PartitionMonitor(log, scheduling::getNowMs));
+        var scope = OrphanScope.fetchScope(
+                new TaskHistory(
+                        reader,
+                        changelog,
+                        changelogId,
+                        source.getOffsets(partition).end()),
+                last,
+                control,
+                description,
+                new PartitionMonitor(log, scheduling::getNowMs));
         reader.waitWhileAdvancing(scheduling, () -> reader.poll(scope));
 
         for (var topic : description.topics().entrySet()) {
@@ -76,7 +84,9 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
         scheduling.waitUntil(
                 "the write receipt of task " + partition, () -> check.pollReceipt(groupOffsets, changelogId));
         LostCommits evidence = new LostCommits(
-                getMessage(check.findOutputEvidence() != null ? check.findOutputEvidence() : check.findSharedEvidence()), getMessage(check.findGroupEvidence(groupOffsets, changelogId)));
+                getMessage(
+                        check.findOutputEvidence() != null ? check.findOutputEvidence() : check.findSharedEvidence()),
+                getMessage(check.findGroupEvidence(groupOffsets, changelogId)));
         // A running owner can have committed meanwhile.
         return evidence.describeLoss() == null
                         || Objects.equals(
@@ -88,7 +98,10 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     }
 
     private static List<String> listSharedTopics(ControlView control, LogDescription description) {
-        return description.topics().entrySet().stream().filter(topic -> control.isOutputShared(topic.getValue().id())).map(Map.Entry::getKey).toList();
+        return description.topics().entrySet().stream()
+                .filter(topic -> control.isOutputShared(topic.getValue().id()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */
@@ -160,12 +173,20 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 .reduce(previous == null ? 0 : previous.generation(), Math::max);
         List<String> sharedTopics = listSharedTopics(log.getControl(), log.getDescription());
         if (!sharedTopics.isEmpty() && log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
-            var unused = log.auditHistory(partition, log.getSource().getOffsets(partition).end(),
-                history -> OutputAudit.acceptOrphans(log.getWritingLog(), history, log.getDescription(), sharedTopics));
+            var unused = log.auditHistory(
+                    partition,
+                    log.getSource().getOffsets(partition).end(),
+                    history -> OutputAudit.acceptOrphans(
+                            log.getWritingLog(), history, log.getDescription(), sharedTopics));
         }
-        CommitHeader last = log.findLastCommit(partition); log.readBack(log.getControlWriter()
+        CommitHeader last = log.findLastCommit(partition);
+        log.readBack(log.getControlWriter()
                 .append(new ControlRecord.Baseline(
-                        partition, generation + 1, last == null ? CommitHash.NONE : last.hash(), fetchOutputEnds(log, partition)))); }
+                        partition,
+                        generation + 1,
+                        last == null ? CommitHash.NONE : last.hash(),
+                        fetchOutputEnds(log, partition))));
+    }
 
     /** Returns the offsets from which the fenced task's later results in its exclusive outputs show the loss of their commits. */
     static OutputOffsets fetchOutputEnds(DamagedLog log, int partition) {
@@ -177,8 +198,10 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                     && agreement.getDefinition().topics().get(output.topic()) == Definition.TopicRole.OUTPUT
                     && partition < topic.getValue().getPartitionCount()
                     && !log.getControl().isOutputShared(topic.getValue().id())) {
-                offsets = offsets.withOffset(topic.getValue().id(),
-                        log.waitForResult("the end of " + output, log.getSource().getLog().getHighWatermark(output)));
+                offsets = offsets.withOffset(
+                        topic.getValue().id(),
+                        log.waitForResult(
+                                "the end of " + output, log.getSource().getLog().getHighWatermark(output)));
             }
         }
         return offsets;

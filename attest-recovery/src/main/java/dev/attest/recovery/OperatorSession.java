@@ -1,10 +1,10 @@
 package dev.attest.recovery;
-import dev.attest.changelog.OutputHeader;
 
 import dev.attest.audit.AuditedEpochs;
 import dev.attest.audit.Tear;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
+import dev.attest.changelog.OutputHeader;
 import dev.attest.changelog.RecentWriters;
 import dev.attest.commit.Participant;
 import dev.attest.commit.Session;
@@ -278,8 +278,12 @@ final class OperatorSession implements AutoCloseable {
         }
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
-        List<Header> headers = List.of(AuditedEpochs.NONE.encodeHeader(), OutputHeader.encodeHeader(LostCommits.fetchOutputEnds(log, changelog.partition())));
- int headerBytes = headers.stream().mapToInt(header -> header.key().length() + header.value().length).sum();
+        List<Header> headers = List.of(
+                AuditedEpochs.NONE.encodeHeader(),
+                OutputHeader.encodeHeader(LostCommits.fetchOutputEnds(log, changelog.partition())));
+        int headerBytes = headers.stream()
+                .mapToInt(header -> header.key().length() + header.value().length)
+                .sum();
         List<ProducerRecord<byte[], byte[]>> unsentParts = new ArrayList<>();
         try {
             source.accept(record -> {
@@ -287,8 +291,7 @@ final class OperatorSession implements AutoCloseable {
                     var unused = waitForWriter(session.appendRecords(List.copyOf(unsentParts)));
                     unsentParts.clear();
                 }
-                unsentParts.addAll(Participant.encodeRecord(
-                        record, changelog, maxPartBytes - headerBytes));
+                unsentParts.addAll(Participant.encodeRecord(record, changelog, maxPartBytes - headerBytes));
                 if (log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
                     headers.forEach(unsentParts.get(unsentParts.size() - 1).headers()::add);
                 }

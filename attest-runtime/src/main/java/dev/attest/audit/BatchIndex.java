@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -145,6 +146,20 @@ final class BatchIndex {
                     });
                 }))
                 .thenApply(done -> getTrace(id, searchOffset));
+    }
+
+    /** Gives whether no marker of {@code producerId} follows {@code offset}, and no coordinator will write one. */
+    CompletableFuture<Boolean> hasLostMarker(long producerId, long offset) {
+        BooleanSupplier hasMarker =
+                () -> getBatches(producerId).tailMap(offset).values().stream().anyMatch(BatchHeader::isMarker);
+        return hasNoPendingMarker(producerId)
+                .thenCompose(isComplete -> isComplete
+                        ? findEndOffset()
+                                .thenCompose(end -> readUntil(
+                                        offset,
+                                        (position, highWatermark) -> position >= end || hasMarker.getAsBoolean()))
+                                .thenApply(done -> !hasMarker.getAsBoolean())
+                        : completedFuture(false));
     }
 
     private CompletableFuture<Boolean> hasNoPendingMarker(long producerId) {

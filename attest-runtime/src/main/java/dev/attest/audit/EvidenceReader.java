@@ -135,6 +135,16 @@ public final class EvidenceReader {
                 : sendRequest("identify producer ID " + producerId, source -> source.isSessionProducer(producerId));
     }
 
+    /** Like {@link #isSessionProducer}, but also true for a producer ID that Kafka has forgotten. */
+    CompletableFuture<Boolean> mayBeSessionProducer(long producerId, List<Long> knownProducerIds) {
+        return isSessionProducer(producerId, knownProducerIds)
+                .thenCompose(isSession -> isSession
+                        ? completedFuture(true)
+                        : sendRequest(
+                                "identify producer ID " + producerId,
+                                source -> source.isForgottenProducer(producerId)));
+    }
+
     static <T> CompletableFuture<Void> runAll(Collection<T> inputs, Function<T, CompletableFuture<?>> check) {
         return CompletableFuture.allOf(inputs.stream().map(check).toArray(CompletableFuture<?>[]::new));
     }

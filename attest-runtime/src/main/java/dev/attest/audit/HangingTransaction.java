@@ -10,41 +10,56 @@ import dev.attest.store.FormatVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** A fenced session's transaction that has lost its marker in {@code partition}, so that no coordinator will end it. */
 public record HangingTransaction(TopicPartition partition, long startOffset, TransactionId id) {
-    /** Looks for one at the last stable offset of a changelog. {@code producerIds} are known to be sessions'. */
+    /** Looks for one that holds the last stable offset of {@code partition}. {@code producerIds} are known to be sessions'. */
     public static CompletableFuture<Optional<HangingTransaction>> findAtStableOffset(
             EvidenceReader reader, TopicPartition partition, List<Long> producerIds) {
         return reader.sendRequest(
-                        "look for a lost marker in " + partition,
-                        log -> log.getStableOffset(partition)
-                                .thenCompose(offset -> log.readBatches(partition, offset, 1)))
+                        "look for a lost marker in " + partition, log -> log.findOldestOpenProducer(partition))
+                .thenApply(
+                        open -> open.map(found -> new HangingTransaction(partition, found.startOffset(), found.id())))
+                .thenCompose(suspect -> suspect.isEmpty()
+                        ? completedFuture(suspect)
+                        : suspect.get()
+                                .isWrittenBySession(reader, producerIds)
+                                .thenCompose(isSession -> isSession
+                                        ? new BatchIndex(reader, partition)
+                                                .hasLostMarker(suspect.get().id.producerId(), suspect.get().startOffset)
+                                        : completedFuture(false))
+                                .thenApply(isHanging -> isHanging ? suspect : Optional.empty()));
+    }
+
+    /** Also gives false if the partition does not confirm the leader's report. */
+    private CompletableFuture<Boolean> isWrittenBySession(EvidenceReader reader, List<Long> producerIds) {
+        return reader.sendRequest(
+                        "read " + partition + " at offset " + startOffset,
+                        log -> log.readBatches(partition, startOffset, 1))
                 .thenCompose(page -> {
-                    if (page.batches().isEmpty() || page.batches().get(0).kind() != BatchHeader.Kind.TRANSACTIONAL) {
-                        return completedFuture(Optional.empty());
+                    BatchHeader first =
+                            page.batches().isEmpty() ? null : page.batches().get(0);
+                    if ((first == null ? page.nextOffset() : first.baseOffset()) > startOffset) {
+                        // Kafka keeps a transaction open after it has deleted the records, which could have identified
+                        // it.
+                        return reader.mayBeSessionProducer(id.producerId(), producerIds);
+                    } else if (first == null || first.isMarker() || first.producerId() != id.producerId()) {
+                        return completedFuture(false);
                     }
-                    BatchHeader first = page.batches().get(0);
                     // Only sessions write commit records, also those that Kafka and the control topic have forgotten.
-                    boolean hasCommitPart = page.decodeRecords(first).stream()
-                            .anyMatch(record -> record.key() == null
-                                    && record.value() != null
-                                    && record.value().length > 1
-                                    && FormatVersion.findByNumber(record.value()[0]) != null);
-                    return reader.isSessionProducer(
-                                    first.producerId(), hasCommitPart ? List.of(first.producerId()) : producerIds)
-                            .thenCompose(isSession -> isSession
-                                    ? new BatchIndex(reader, partition)
-                                            .waitForMarker(first.getTransactionId(), first.baseOffset(), Long.MAX_VALUE)
-                                            .thenApply(Trace::isOpen)
-                                    : completedFuture(false))
-                            .thenApply(isOpen -> Optional.ofNullable(
-                                    isOpen
-                                            ? new HangingTransaction(
-                                                    partition, first.baseOffset(), first.getTransactionId())
-                                            : null));
+                    return page.decodeRecords(first).stream().anyMatch(HangingTransaction::isCommitPart)
+                            ? completedFuture(true)
+                            : reader.isSessionProducer(id.producerId(), producerIds);
                 });
+    }
+
+    private static boolean isCommitPart(ConsumerRecord<byte[], byte[]> record) {
+        return record.key() == null
+                && record.value() != null
+                && record.value().length > 1
+                && FormatVersion.findByNumber(record.value()[0]) != null;
     }
 
     static String formatAbortCommand(TopicPartition partition, long startOffset) {

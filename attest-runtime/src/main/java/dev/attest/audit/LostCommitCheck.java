@@ -1,5 +1,4 @@
 package dev.attest.audit;
-import dev.attest.store.FeatureLevel;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -16,6 +15,7 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.log.WriteReceipt;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -41,8 +41,9 @@ public final class LostCommitCheck {
     private final boolean lacksFirstBaseline;
     private final List<CompletableFuture<Optional<LogDamageException>>> searches = new ArrayList<>();
     private final List<WriteReceipt.Append> lostAppends = new ArrayList<>();
-    private CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> sharedSearch = completedFuture(Optional.empty());
- private @Nullable WriteReceipt receipt;
+    private CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> sharedSearch =
+            completedFuture(Optional.empty());
+    private @Nullable WriteReceipt receipt;
     private @Nullable CompletableFuture<?> receiptCheck;
 
     /**
@@ -142,13 +143,19 @@ public final class LostCommitCheck {
         Long startOffset = baseline.outputs().findOffset(output.topicId());
         // Sessions can have written results of this task, but no commit and no baseline shows where they begin.
 
-        if (startOffset == null && lacksFirstBaseline && (scope.mayLackAllRecords() || !scope.listProducerIds(changelog).isEmpty())) {
+        if (startOffset == null
+                && lacksFirstBaseline
+                && (scope.mayLackAllRecords()
+                        || !scope.listProducerIds(changelog).isEmpty())) {
             startOffset = 0L;
         }
         if (startOffset != null && startOffset < output.offset()) {
             TopicPartition partition = new TopicPartition(output.topic(), changelog.partition());
             searches.add(new OrphanResultSearch(
-                            scope, last == null ? 0 : last.offset(), partition, /* includesUnlisted= */ !lacksFirstBaseline || scope.mayLackAllRecords())
+                            scope,
+                            last == null ? 0 : last.offset(),
+                            partition,
+                            /* includesUnlisted= */ !lacksFirstBaseline || scope.mayLackAllRecords())
                     .findOrphan(new OffsetRange(startOffset, output.offset()), awaitsMarkers)
                     .thenApply(orphan -> orphan.map(trace -> createException(partition, trace))));
         }
@@ -161,15 +168,20 @@ public final class LostCommitCheck {
 
     /** Starts a {@link SharedOrphanSearch} of {@code topics} if the changelog can have lost commits. */
     public void startSharedSearch(OrphanScope scope, List<String> topics) {
-        if (scope.hasElection() && !topics.isEmpty() && scope.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+        if (scope.hasElection()
+                && !topics.isEmpty()
+                && scope.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             sharedSearch = SharedOrphanSearch.findOrphan(scope, topics);
         }
     }
 
     /** Returns the finding of that search, or null, once it has ended. */
     public @Nullable LogDamageException findSharedEvidence() {
-        return sharedSearch.join().map(found -> createLoss("commits whose results are in " + found.getKey()
-                        + ", as at offset " + found.getValue() + ", unless they are those of another task")).orElse(null);
+        return sharedSearch
+                .join()
+                .map(found -> createLoss("commits whose results are in " + found.getKey() + ", as at offset "
+                        + found.getValue() + ", unless they are those of another task"))
+                .orElse(null);
     }
 
     private LogDamageException createException(TopicPartition output, Trace orphan) {

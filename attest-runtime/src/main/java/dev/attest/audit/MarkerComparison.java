@@ -138,9 +138,15 @@ final class MarkerComparison {
                 : history.findCheckpoint()
                         .thenAccept(found -> found.filter(checkpoint -> checkpoint.position()
                                                 <= transaction.getFirstOffset()
-                                        && gapEndOffset > checkpoint.findAnchor(range.partition()).highWatermark()
+                                        && gapEndOffset
+                                                > checkpoint
+                                                        .findAnchor(range.partition())
+                                                        .highWatermark()
                                         && (changelogTrace.isCommitted()
-                                                || checkpoint.findAnchor(range.partition()).highWatermark() >= 0)
+                                                || checkpoint
+                                                                .findAnchor(range.partition())
+                                                                .highWatermark()
+                                                        >= 0)
                                         && checkpoint
                                                 .streamOutputs(range.partition().topic())
                                                 .noneMatch(AuditCheckpoint.Output::isManaged))

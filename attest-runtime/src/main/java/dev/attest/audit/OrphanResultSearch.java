@@ -26,13 +26,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param includesUnlisted whether sessions count that the control topic does not list. They can be from before a reset
  */
-record OrphanResultSearch(
-        OrphanScope scope, long commitOffset, TopicPartition output, boolean includesUnlisted) {
+record OrphanResultSearch(OrphanScope scope, long commitOffset, TopicPartition output, boolean includesUnlisted) {
     /** Gives a committed orphan in {@code range} or, if {@code awaitsMarkers}, one that will get no marker. */
     CompletableFuture<Optional<Trace>> findOrphan(OffsetRange range, boolean awaitsMarkers) {
         TaskHistory history = scope.history();
- List<Long> producerIds = scope.listProducerIds(history.changelog);
- Map<TransactionId, LoggedTransaction> logged = new HashMap<>();
+        List<Long> producerIds = scope.listProducerIds(history.changelog);
+        Map<TransactionId, LoggedTransaction> logged = new HashMap<>();
         Map<Long, BatchHeader> candidatesByProducerId = new LinkedHashMap<>();
         List<Trace> orphans = new ArrayList<>();
         return history.readTransactions(commitOffset)

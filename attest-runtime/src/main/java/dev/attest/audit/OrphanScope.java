@@ -1,12 +1,12 @@
 package dev.attest.audit;
-import dev.attest.store.CommitPoint;
-import java.util.concurrent.CompletableFuture;
+
 import dev.attest.control.ControlView;
-import java.util.List;
 import dev.attest.log.LogDescription;
-import org.jspecify.annotations.Nullable;
+import dev.attest.store.CommitPoint;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the searches for the results of a task's lost commits share.
@@ -45,7 +45,9 @@ public record OrphanScope(
     }
 
     /** Returns whether the changelog can have lost commits. */
-    boolean hasElection() { return leaderEpoch > 0 && !isAudited; }
+    boolean hasElection() {
+        return leaderEpoch > 0 && !isAudited;
+    }
 
     /** Returns those of the latest sessions of the task of {@code changelog}, oldest first. */
     List<Long> listProducerIds(TopicPartition changelog) {
@@ -59,11 +61,9 @@ public record OrphanScope(
 
     /** The records that attribute a producer ID can be lost with the commits, so one that Kafka has forgotten counts too. */
     CompletableFuture<Boolean> mayBeSessionProducer(long producerId) {
-        return history.reader
-                .isSessionProducer(producerId, listProducerIds(history.changelog))
-                .thenCompose(isSession -> isSession || !hasElection()
-                        ? completedFuture(isSession)
-                        : history.reader.sendRequest(
-                                "identify producer ID " + producerId, log -> log.isForgottenProducer(producerId)));
+        List<Long> knownIds = listProducerIds(history.changelog);
+        return hasElection()
+                ? history.reader.mayBeSessionProducer(producerId, knownIds)
+                : history.reader.isSessionProducer(producerId, knownIds);
     }
 }

@@ -1,9 +1,9 @@
 package dev.attest.audit;
-import dev.attest.audit.PartitionMonitor.PartitionRange;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.attest.audit.AuditCheckpoint.Anchor;
+import dev.attest.audit.PartitionMonitor.PartitionRange;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -108,7 +108,9 @@ public final class OutputAudit {
                         ? EvidenceReader.runAll(
                                         sharedTopics,
                                         topic -> history.reader
-                                                .sendRequest("find the ends of " + topic, unused -> audit.fetchEnds(topic, Long.MAX_VALUE))
+                                                .sendRequest(
+                                                        "find the ends of " + topic,
+                                                        unused -> audit.fetchEnds(topic, Long.MAX_VALUE))
                                                 .thenAccept(found -> audit.ends.put(topic, found)))
                                 .thenCompose(done -> audit.appendOperatorCheckpoint(history))
                         : completedFuture(null));
@@ -145,8 +147,11 @@ public final class OutputAudit {
     }
 
     PartitionAudit getPartition(TopicPartition partition) {
-        return partitions.computeIfAbsent(partition, key -> new PartitionAudit(key,
-            ends.getOrDefault(key.topic(), Map.of()).getOrDefault(key.partition(), Anchor.NONE))); }
+        return partitions.computeIfAbsent(
+                partition,
+                key -> new PartitionAudit(
+                        key, ends.getOrDefault(key.topic(), Map.of()).getOrDefault(key.partition(), Anchor.NONE)));
+    }
 
     private CompletableFuture<Map<Integer, Anchor>> fetchEnds(String topic, long minRequestMs) {
         return monitor.fetchEnds(PartitionRange.createForTopic(description, topic), minRequestMs);
@@ -154,12 +159,17 @@ public final class OutputAudit {
 
     /** Makes the next checkpoint bound the {@link SharedOrphanSearch} of {@code topics}, as far as their leaders answer. */
     CompletableFuture<Void> updateEnds(EvidenceReader reader, List<String> topics, long minRequestMs) {
-        return EvidenceReader.runAll(topics, topic -> reader.waitForAttempt(fetchEnds(topic, minRequestMs))
-                .thenAccept(found -> found.ifPresent(anchors -> ends.put(topic, anchors))));
+        return EvidenceReader.runAll(
+                topics,
+                topic -> reader.waitForAttempt(fetchEnds(topic, minRequestMs))
+                        .thenAccept(found -> found.ifPresent(anchors -> ends.put(topic, anchors))));
     }
 
     long sumEnds(List<String> topics) {
-        return topics.stream().flatMap(topic -> ends.getOrDefault(topic, Map.of()).values().stream()).mapToLong(Anchor::highWatermark).sum();
+        return topics.stream()
+                .flatMap(topic -> ends.getOrDefault(topic, Map.of()).values().stream())
+                .mapToLong(Anchor::highWatermark)
+                .sum();
     }
 
     boolean hasOlderWrite() {
@@ -198,10 +208,12 @@ public final class OutputAudit {
                                         managedTopics.add(name);
                                     }
                                     ends.put(name, output.anchors());
- output.anchors().forEach((index, anchor) -> {
-   TopicPartition partition = new TopicPartition(name, index);
-   if (anchor.changelogEnd() > 0 || partitions.containsKey(partition)) { getPartition(partition).setAnchor(anchor); }
- });
+                                    output.anchors().forEach((index, anchor) -> {
+                                        TopicPartition partition = new TopicPartition(name, index);
+                                        if (anchor.changelogEnd() > 0 || partitions.containsKey(partition)) {
+                                            getPartition(partition).setAnchor(anchor);
+                                        }
+                                    });
                                 }));
                 transactions.stream()
                         .flatMap(transaction -> transaction.getRanges().keySet().stream())

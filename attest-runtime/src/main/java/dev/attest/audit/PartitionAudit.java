@@ -28,7 +28,9 @@ final class PartitionAudit {
     private long acknowledgedEnd;
     private int epochAtSeal;
 
-    PartitionAudit(TopicPartition partition, Anchor anchor) { this.partition = partition; this.anchor = anchor;
+    PartitionAudit(TopicPartition partition, Anchor anchor) {
+        this.partition = partition;
+        this.anchor = anchor;
     }
 
     Anchor getAnchor() {

@@ -1,16 +1,16 @@
 package dev.attest.audit;
-import dev.attest.log.LogDescription;
-import java.util.Objects;
-import dev.attest.audit.AuditCheckpoint.Anchor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.attest.audit.AuditCheckpoint.Anchor;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
+import dev.attest.log.LogDescription;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +29,8 @@ public final class PartitionMonitor {
     /** The partitions of one topic from {@code start} up to {@code end}. */
     record PartitionRange(String topic, UUID topicId, int start, int end) {
         static PartitionRange createForTopic(LogDescription description, String name) {
-            LogDescription.Topic topic = Objects.requireNonNull(description.topics().get(name));
+            LogDescription.Topic topic =
+                    Objects.requireNonNull(description.topics().get(name));
             return new PartitionRange(name, topic.id(), 0, topic.getPartitionCount());
         }
 
@@ -92,7 +93,9 @@ public final class PartitionMonitor {
             return EvidenceReader.runAll(
                             range.listPartitions(),
                             partition -> fetchState(partition, minRequestMs)
-                                    .thenAccept(state -> ends.put(partition.partition(), new Anchor(state.leaderEpoch(), 0, 0, state.highWatermark()))))
+                                    .thenAccept(state -> ends.put(
+                                            partition.partition(),
+                                            new Anchor(state.leaderEpoch(), 0, 0, state.highWatermark()))))
                     .thenApply(done -> ends);
         });
     }

@@ -1,10 +1,17 @@
 package dev.attest.audit;
-import java.util.concurrent.atomic.AtomicLong;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.attest.audit.AuditCheckpoint.Anchor;
+import dev.attest.audit.PartitionMonitor.PartitionRange;
 import dev.attest.log.BatchHeader;
+import dev.attest.log.OffsetRange;
+import dev.attest.log.OutputIndex;
+import dev.attest.log.TransactionId;
+import dev.attest.log.TransactionWriter;
+import dev.attest.log.WriteReceipt;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -13,18 +20,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import dev.attest.log.OffsetRange;
 import java.util.Optional;
-import dev.attest.log.OutputIndex;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
-import dev.attest.log.TransactionId;
-import dev.attest.log.TransactionWriter;
-import dev.attest.log.WriteReceipt;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import dev.attest.audit.AuditCheckpoint.Anchor;
-import dev.attest.audit.PartitionMonitor.PartitionRange;
 
 /**
  * Searches the partitions that tasks share for committed results that no changelog's {@link OutputIndex} counts. It finds a
@@ -56,14 +58,16 @@ final class SharedOrphanSearch {
         history = scope.history();
         reader = history.reader;
         ownProducerIds = scope.listProducerIds(history.changelog);
-        changelogs = PartitionRange.createForTopic(scope.description(), history.changelog.topic()).listPartitions().stream()
-                .sorted(Comparator.comparing(
-                        changelog -> Collections.disjoint(scope.listProducerIds(changelog), ownProducerIds)))
-                .toList();
+        changelogs =
+                PartitionRange.createForTopic(scope.description(), history.changelog.topic()).listPartitions().stream()
+                        .sorted(Comparator.comparing(
+                                changelog -> Collections.disjoint(scope.listProducerIds(changelog), ownProducerIds)))
+                        .toList();
     }
 
     /** Gives the partition and the offset of an orphan in {@code topics}. */
-    static CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> findOrphan(OrphanScope scope, List<String> topics) {
+    static CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> findOrphan(
+            OrphanScope scope, List<String> topics) {
         SharedOrphanSearch search = new SharedOrphanSearch(scope);
         List<TopicPartition> outputs = topics.stream()
                 .flatMap(topic -> PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
@@ -71,7 +75,8 @@ final class SharedOrphanSearch {
         return scope.history()
                 .findCheckpoint()
                 // Older releases bound no search.
-                .thenCompose(checkpoint -> checkpoint.isEmpty() && scope.history().findOldCommitOffset().isPresent()
+                .thenCompose(checkpoint -> checkpoint.isEmpty()
+                                && scope.history().findOldCommitOffset().isPresent()
                         ? completedFuture(null)
                         : search.readEach(outputs, output -> search.selectRange(output, checkpoint)))
                 .thenCompose(done -> search.readReceipts())
@@ -80,7 +85,8 @@ final class SharedOrphanSearch {
                 .thenCompose(done -> search.readEach(search.changelogs, search::countIndexedRecords))
                 .thenApply(done -> search.candidates.entrySet().stream()
                         .findFirst()
-                        .map(orphan -> Map.entry(orphan.getKey().output(), orphan.getValue().firstOffset())));
+                        .map(orphan -> Map.entry(
+                                orphan.getKey().output(), orphan.getValue().firstOffset())));
     }
 
     private CompletableFuture<Void> readEach(
@@ -109,7 +115,9 @@ final class SharedOrphanSearch {
                 .thenAcceptBoth(
                         reader.findEndOffset(output),
                         (epochEnd, end) -> ranges.put(
-                                output, new OffsetRange(Math.max(0, Math.min(end, Math.min(anchor.highWatermark(), epochEnd))), end)));
+                                output,
+                                new OffsetRange(
+                                        Math.max(0, Math.min(end, Math.min(anchor.highWatermark(), epochEnd))), end)));
     }
 
     /**
@@ -128,8 +136,8 @@ final class SharedOrphanSearch {
                             .flatMap(receipt -> receipt.listAppends().stream())
                             .map(WriteReceipt.Append::transaction)
                             .filter(transaction -> findSessionIndex(transaction) <= ownSession)
-                            .forEach(transaction ->
-                                    receiptEpochs.merge(transaction.producerId(), transaction.producerEpoch(), Math::max));
+                            .forEach(transaction -> receiptEpochs.merge(
+                                    transaction.producerId(), transaction.producerEpoch(), Math::max));
                 });
     }
 
@@ -139,17 +147,18 @@ final class SharedOrphanSearch {
     }
 
     private CompletableFuture<Void> readOutput(TopicPartition output) {
-        return OrphanResultSearch.scanTransactions(reader, output, Objects.requireNonNull(ranges.get(output)), trace -> {
-            BatchHeader last = trace.batches().get(trace.batches().size() - 1);
-            // Without an anchor, the range can have results from before a reset.
-            if (trace.isCommitted()
-                    && last.producerEpoch() > receiptEpochs.getOrDefault(last.producerId(), -1)
-                    && (!unboundedOutputs.contains(output) || ownProducerIds.contains(last.producerId()))) {
-                candidates.put(
-                        new Key(last.getTransactionId(), output),
-                        new Candidate(trace.batches().get(0).baseOffset(), Trace.getEndSequence(last)));
-            }
-        });
+        return OrphanResultSearch.scanTransactions(
+                reader, output, Objects.requireNonNull(ranges.get(output)), trace -> {
+                    BatchHeader last = trace.batches().get(trace.batches().size() - 1);
+                    // Without an anchor, the range can have results from before a reset.
+                    if (trace.isCommitted()
+                            && last.producerEpoch() > receiptEpochs.getOrDefault(last.producerId(), -1)
+                            && (!unboundedOutputs.contains(output) || ownProducerIds.contains(last.producerId()))) {
+                        candidates.put(
+                                new Key(last.getTransactionId(), output),
+                                new Candidate(trace.batches().get(0).baseOffset(), Trace.getEndSequence(last)));
+                    }
+                });
     }
 
     private CompletableFuture<Void> removeForeignProducers() {
@@ -171,7 +180,9 @@ final class SharedOrphanSearch {
                 : reader.findEndOffset(changelog).thenApply(AtomicLong::new).thenCompose(position -> {
                     Map<TopicPartition, Long> countedOffsets = new HashMap<>();
                     return reader.repeatWhile(() -> countInterval(
-                            new TaskHistory(reader, changelog, history.changelogId, position.get()), position, countedOffsets));
+                            new TaskHistory(reader, changelog, history.changelogId, position.get()),
+                            position,
+                            countedOffsets));
                 });
     }
 
@@ -181,10 +192,14 @@ final class SharedOrphanSearch {
      */
     private CompletableFuture<Boolean> countInterval(
             TaskHistory interval, AtomicLong position, Map<TopicPartition, Long> countedOffsets) {
-        Predicate<Map.Entry<Key, Candidate>> mayPrecede = candidate -> candidate.getValue().firstOffset()
-                < countedOffsets.getOrDefault(candidate.getKey().output(), Long.MAX_VALUE);
+        Predicate<Map.Entry<Key, Candidate>> mayPrecede =
+                candidate -> candidate.getValue().firstOffset()
+                        < countedOffsets.getOrDefault(candidate.getKey().output(), Long.MAX_VALUE);
         return interval.findCheckpoint().thenCompose(checkpoint -> {
-            position.set(checkpoint.map(AuditCheckpoint::position).or(interval::findOldCommitOffset).orElse(0L));
+            position.set(checkpoint
+                    .map(AuditCheckpoint::position)
+                    .or(interval::findOldCommitOffset)
+                    .orElse(0L));
             return interval.readTransactions(position.get()).thenApply(transactions -> {
                 transactions.forEach(this::countRecords);
                 if (interval.batches.hasGapAfter(position.get()) || (checkpoint.isEmpty() && position.get() > 0)) {
@@ -193,7 +208,8 @@ final class SharedOrphanSearch {
                 }
                 checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
                     Anchor anchor = found.findAnchor(output);
-                    countedOffsets.merge(output, anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(), Math::min);
+                    countedOffsets.merge(
+                            output, anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(), Math::min);
                 }));
                 return checkpoint.isPresent() && candidates.entrySet().stream().anyMatch(mayPrecede);
             });
@@ -201,10 +217,14 @@ final class SharedOrphanSearch {
     }
 
     private void countRecords(LoggedTransaction transaction) {
-        transaction.getRanges().forEach((output, range) -> candidates.computeIfPresent(
-                new Key(transaction.id, output),
-                (key, candidate) -> candidate.uncountedRecordCount() <= range.recordCount()
-                        ? null
-                        : new Candidate(candidate.firstOffset(), candidate.uncountedRecordCount() - range.recordCount())));
+        transaction
+                .getRanges()
+                .forEach((output, range) -> candidates.computeIfPresent(
+                        new Key(transaction.id, output),
+                        (key, candidate) -> candidate.uncountedRecordCount() <= range.recordCount()
+                                ? null
+                                : new Candidate(
+                                        candidate.firstOffset(),
+                                        candidate.uncountedRecordCount() - range.recordCount())));
     }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.attest.audit.PartitionMonitor.PartitionRange;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
-import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -78,7 +77,7 @@ public final class TaskAudit {
     private final Map<String, PartitionMonitor.Epochs> epochsByTopic = new HashMap<>();
     private final List<String> sharedTopics;
     private final long barrierOffset;
-    
+
     private final int taskCount;
     private EvidenceReader reader;
     private @Nullable CompletableFuture<?> round;
@@ -103,8 +102,10 @@ public final class TaskAudit {
         this.context = context;
         scheduling = changelog.scheduling();
         reader = history.reader;
-        sharedTopics = topics.shared().stream().filter(context.description().topics()::containsKey).toList();
-        
+        sharedTopics = topics.shared().stream()
+                .filter(context.description().topics()::containsKey)
+                .toList();
+
         taskCount = Objects.requireNonNull(
                         context.description().topics().get(changelog.partition().topic()))
                 .getPartitionCount();
@@ -257,7 +258,8 @@ public final class TaskAudit {
     public void startFinalRound() {
         round = null;
         if (sealedCount == confirmedCount
-                && (changelogEnd > Math.max(barrierOffset, checkpointPosition) || (checkpointPosition < 0 && !sharedTopics.isEmpty()))
+                && (changelogEnd > Math.max(barrierOffset, checkpointPosition)
+                        || (checkpointPosition < 0 && !sharedTopics.isEmpty()))
                 && getCommitHeader() != null) {
             startRound(Clock.computeNextTickMs(scheduling.getNowMs() + FINAL_MARKER_DELAY_MS, FINAL_MARKER_DELAY_MS));
         }
@@ -308,10 +310,13 @@ public final class TaskAudit {
                     }
                     return completedFuture(null);
                 }
-                return outputs.updateEnds(reader, sharedTopics, markerDeadlineMs).thenCompose(done -> {
-   // A transaction in flight can have results below the anchors' high watermarks, or of an earlier epoch.
-   long awaitedCount = sealedCount;
-   return reader.waitUntil(() -> confirmedCount >= awaitedCount && currentEpochs.isDone()); })
+                return outputs.updateEnds(reader, sharedTopics, markerDeadlineMs)
+                        .thenCompose(done -> {
+                            // A transaction in flight can have results below the anchors' high watermarks, or of an
+                            // earlier epoch.
+                            long awaitedCount = sealedCount;
+                            return reader.waitUntil(() -> confirmedCount >= awaitedCount && currentEpochs.isDone());
+                        })
                         .thenCompose(confirmed -> appendCheckpoint(history))
                         .thenAccept(isStored -> auditedCommit = isStored ? coveredCommit : auditedCommit);
             });
@@ -334,14 +339,17 @@ public final class TaskAudit {
         AuditedEpochs previous = epochs;
         updateEpochs(hashAuditedEpochs());
         long endSum = outputs.sumEnds(sharedTopics);
- if (!epochs.equals(previous) || endSum - checkpointEndSum > MAX_IDLE_OFFSET_COUNT) { checkpointPosition = -1; }
+        if (!epochs.equals(previous) || endSum - checkpointEndSum > MAX_IDLE_OFFSET_COUNT) {
+            checkpointPosition = -1;
+        }
         if (checkpointPosition == history.endOffset || !context.hasCheckpoints()) {
             return completedFuture(true);
         }
         return reader.waitForAttempt(outputs.appendCheckpoint(changelog.log(), history, epochs))
                 .thenApply(position -> {
                     position.ifPresent(stored -> {
-                        checkpointPosition = stored; checkpointEndSum = endSum;
+                        checkpointPosition = stored;
+                        checkpointEndSum = endSum;
                         outputs.recordCheckpoint();
                     });
                     return position.isPresent();

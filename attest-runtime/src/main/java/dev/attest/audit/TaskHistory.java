@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -171,7 +170,8 @@ public final class TaskHistory {
 
     /** Gives the latest checkpoint. */
     CompletableFuture<Optional<AuditCheckpoint>> findCheckpoint() {
-        return readBackWhile(() -> getCheckpoint().isEmpty() && findOldCommitOffset().isEmpty(), -1)
+        return readBackWhile(
+                        () -> getCheckpoint().isEmpty() && findOldCommitOffset().isEmpty(), -1)
                 .thenApply(done -> getCheckpoint());
     }
 

@@ -39,7 +39,8 @@ record Trace(List<BatchHeader> batches, @Nullable BatchHeader marker, long gapEn
         for (BatchHeader batch : batches) {
             presentCount += Math.max(
                     0,
-                    Math.min(getEndSequence(batch), firstSequence + recordCount) - Math.max(batch.baseSequence(), firstSequence));
+                    Math.min(getEndSequence(batch), firstSequence + recordCount)
+                            - Math.max(batch.baseSequence(), firstSequence));
         }
         return presentCount >= recordCount;
     }

@@ -339,7 +339,9 @@ public final class ControlState implements ControlView {
     }
 
     @Override
-    public int getLeaderEpoch() { return leaderEpoch; }
+    public int getLeaderEpoch() {
+        return leaderEpoch;
+    }
 
     @Override
     public boolean hasElectionSinceIdentity() {

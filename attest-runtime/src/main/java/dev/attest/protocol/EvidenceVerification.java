@@ -45,9 +45,7 @@ public final class EvidenceVerification {
 
     /** The checks that start together at the barrier, and share their reads of the changelog. */
     private record Checks(
-            TaskAudit audit,
-            CompletableFuture<Optional<Tear>> tear,
-            CompletableFuture<Void> epochComparison) {}
+            TaskAudit audit, CompletableFuture<Optional<Tear>> tear, CompletableFuture<Void> epochComparison) {}
 
     private static final long CONTROL_POLL_INTERVAL_MS = 20;
 
@@ -219,9 +217,14 @@ public final class EvidenceVerification {
             finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
             if (finding == null) {
                 awaited = "the audit of its results";
-                if (!getAudit().pollAcquisition()) { return Status.PENDING; } 
-// An operator can accept this finding only after any lost results.
- finding = check.findSharedEvidence(); } if (finding == null) { hasEnded = true;
+                if (!getAudit().pollAcquisition()) {
+                    return Status.PENDING;
+                }
+                // An operator can accept this finding only after any lost results.
+                finding = check.findSharedEvidence();
+            }
+            if (finding == null) {
+                hasEnded = true;
                 updateBaseline(check.getBaseline(), barrier);
                 return Status.ENDED;
             }

@@ -265,6 +265,9 @@ abstract class LogContract {
         assertThat(data)
                 .extracting(batch -> fixture.waitFor(log.isSessionProducer(batch.producerId())))
                 .containsExactly(true, true, false);
+        assertThat(data).noneMatch(batch -> fixture.waitFor(log.isForgottenProducer(batch.producerId())));
+        assertThat(fixture.waitFor(log.isForgottenProducer(Long.MAX_VALUE))).isTrue();
+        assertThat(fixture.waitFor(log.findOldestOpenProducer(output))).isEmpty();
         BatchPage pastEnd = fixture.waitFor(log.readBatches(output, 100));
         assertThat(pastEnd.batches()).isEmpty();
         assertThat(pastEnd.nextOffset()).isEqualTo(100);

@@ -199,6 +199,9 @@ class SecuredBrokerIT {
                 assertThat(fixture.waitFor(log.describeTopics(List.of(job.getInputTopic())))
                                 .topics())
                         .hasSize(1);
+                assertThat(fixture.waitFor(log.isForgottenProducer(Long.MAX_VALUE)))
+                        .as("a producer ID that the ACLs can hide")
+                        .isFalse();
                 await().atMost(Duration.ofMinutes(2))
                         .ignoreExceptions()
                         .until(() ->

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
-
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.PublishedOffset;
 import dev.attest.recovery.Repin;

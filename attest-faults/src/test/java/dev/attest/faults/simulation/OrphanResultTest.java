@@ -1,22 +1,22 @@
 package dev.attest.faults.simulation;
-import org.junit.jupiter.api.Test;
-import dev.attest.faults.simulation.history.StateDisk;
-import dev.attest.control.ControlCodec;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import dev.attest.testkit.simulation.SimulatedPartition;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power loss removes a session from the changelog, the control topic, the group and the coordinator, but not its results. */
 class OrphanResultTest extends LoadedFleetTestBase {
@@ -32,7 +32,8 @@ class OrphanResultTest extends LoadedFleetTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 40}) void sharedResultsOfAForgottenSessionHaltUntilTheirRepeatIsAccepted(int partitionCount) {
+    @ValueSource(ints = {3, 40})
+    void sharedResultsOfAForgottenSessionHaltUntilTheirRepeatIsAccepted(int partitionCount) {
         startAndStopWorker(partitionCount);
         assertLossRepeatsNoResult();
 
@@ -55,7 +56,9 @@ class OrphanResultTest extends LoadedFleetTestBase {
         assertThat(countResults()).isEqualTo(resultCount + 1);
     }
 
-    @ParameterizedTest @ValueSource(ints = {2, 3}) void lossJustAfterAResumeHaltsAgain(int partitionCount) {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void lossJustAfterAResumeHaltsAgain(int partitionCount) {
         startAndStopWorker(partitionCount);
         assertLossRepeatsNoResult();
         resumeTask(RecoveryTestBase.REPEAT);
@@ -69,7 +72,8 @@ class OrphanResultTest extends LoadedFleetTestBase {
         startAndStopWorker(partitionCount);
         int resultCount = countResults();
         long identityOffset = getControl().readCommitted(0).stream()
-                .filter(record -> record.value() != null && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Identity)
+                .filter(record -> record.value() != null
+                        && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Identity)
                 .findFirst()
                 .orElseThrow()
                 .offset();
@@ -146,14 +150,21 @@ class OrphanResultTest extends LoadedFleetTestBase {
     }
 
     private void resumeTask(ResultPolicy policy) {
-        assertThat(new RecoverProcess(environment, fleet, new History(environment.workload(), TASKS.size()), fleet.machines().get(0).getDisk())
+        assertThat(new RecoverProcess(
+                                environment,
+                                fleet,
+                                new History(environment.workload(), TASKS.size()),
+                                fleet.machines().get(0).getDisk())
                         .runAction(log -> Resume.clearHalts(log, List.of(0), policy)))
                 .isTrue();
     }
 
     private int countResults() {
         return IntStream.range(0, outputPartitionCount)
-                .map(partition -> environment.getPartition(getOutputTopic(), partition).readCommitted(0).size())
+                .map(partition -> environment
+                        .getPartition(getOutputTopic(), partition)
+                        .readCommitted(0)
+                        .size())
                 .sum();
     }
 

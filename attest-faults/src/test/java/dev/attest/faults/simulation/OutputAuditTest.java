@@ -348,6 +348,18 @@ class OutputAuditTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void lostMarkerHaltsTheTaskAfterItsRecordsAreDeleted() {
+        startIdleWorker();
+        setWorkerEnabled(false);
+        getChangelog().loseLastMarker();
+        getChangelog().deleteBefore(getChangelog().getOffsets().end());
+        setWorkerEnabled(true);
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
+    }
+
+    @Test
     void resultsShowTheLossOfEveryCommitWithoutABaseline() {
         startIdleWorker();
         setWorkerEnabled(false);

@@ -1,13 +1,13 @@
 package dev.attest.faults.simulation;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.attest.testkit.simulation.SimulatedPartition;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.attest.testkit.simulation.Route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.testkit.simulation.Route;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition of a repartition stage loses records that its task has not read, so that only their writers can notice. */
 class StageLossTest extends LoadedFleetTestBase {
@@ -23,7 +23,8 @@ class StageLossTest extends LoadedFleetTestBase {
     @ValueSource(booleans = {false, true})
     void lostTailHaltsItsWriters(boolean isOwnerDown) {
         startWorkers(1, 0, PARTITION_COUNT, 5_000);
-        SimulatedPartition stage = environment.getPartition(environment.getTopics().managed().get(0), 0);
+        SimulatedPartition stage =
+                environment.getPartition(environment.getTopics().managed().get(0), 0);
         Machine machine = fleet.machines().get(0);
         machine.getProcess().getConnection().setRoutesDown(new Route(Route.Kind.FETCH, stage.getName())::equals);
         runFor(1_000);
@@ -42,6 +43,7 @@ class StageLossTest extends LoadedFleetTestBase {
 
         assertThat(readLastHaltReason())
                 .contains(stage.getName() + " has lost committed results from offset " + lossOffset)
-                .containsPattern("offsets \\d+ to \\d+ of " + environment.listExternalInputs().get(0));
+                .containsPattern("offsets \\d+ to \\d+ of "
+                        + environment.listExternalInputs().get(0));
     }
 }

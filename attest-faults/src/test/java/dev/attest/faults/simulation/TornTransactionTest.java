@@ -216,14 +216,15 @@ class TornTransactionTest extends LoadedFleetTestBase {
 
         restartWorker();
 
-        assertThat(readLastHaltReason()) .contains("can be torn", getOutput().getName().toString());
+        assertThat(readLastHaltReason())
+                .contains("can be torn", getOutput().getName().toString());
 
-        
         runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
         runAction(TornTransactionTest::resumeTask);
         producer.stop();
         runFor(RECOVERY_DURATION_MS);
-        assertThat(listResults(0)).isEqualTo(listInputs(0).subList(resultCount, listInputs(0).size()));
+        assertThat(listResults(0))
+                .isEqualTo(listInputs(0).subList(resultCount, listInputs(0).size()));
     }
 
     @ParameterizedTest

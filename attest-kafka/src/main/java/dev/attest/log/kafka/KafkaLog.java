@@ -8,6 +8,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.OpenProducer;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
@@ -481,9 +482,19 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<Boolean> isForgottenProducer(long producerId) {
-        return listTransactionalIds(producerId).thenCompose(ids -> ids.isEmpty()
-            ? Futures.translateFailure("check the access to other transactional IDs", () -> TransactionalIdLookup.mayDescribeAllIds(requests))
-            : CompletableFuture.completedFuture(false));
+        return listTransactionalIds(producerId)
+                .thenCompose(ids -> ids.isEmpty()
+                        ? Futures.translateFailure(
+                                "check the access to other transactional IDs",
+                                () -> TransactionalIdLookup.mayDescribeAllIds(requests))
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    @Override
+    public CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(TopicPartition partition) {
+        return Futures.translateFailure(
+                "list the open transactions of " + partition,
+                () -> MarkerWriter.findOldestOpenProducer(requests, partition));
     }
 
     @Override
@@ -528,17 +539,22 @@ public final class KafkaLog implements Log {
     }
 
     private CompletableFuture<Optional<String>> findSessionTransactionalId(long producerId) {
-        return listTransactionalIds(producerId).thenApply(ids -> ids.stream()
-                                .filter(id -> topics.findSessionId(id).isPresent())
-                                .findFirst());
+        return listTransactionalIds(producerId)
+                .thenApply(ids -> ids.stream()
+                        .filter(id -> topics.findSessionId(id).isPresent())
+                        .findFirst());
     }
 
     /** The tasks of a failed session ask for the same producer IDs, so they share a pending lookup. */
     private CompletableFuture<List<String>> listTransactionalIds(long producerId) {
-        CompletableFuture<List<String>> lookup = pendingIdLookups.computeIfAbsent(producerId, id -> Futures.translateFailure(
-                "find the transactional ID of producer ID " + id,
-                () -> TransactionalIdLookup.listTransactionalIds(requests, id)
-                        .thenApply(states -> states.stream().map(state -> state.transactionalId()).toList())));
+        CompletableFuture<List<String>> lookup = pendingIdLookups.computeIfAbsent(
+                producerId,
+                id -> Futures.translateFailure(
+                        "find the transactional ID of producer ID " + id,
+                        () -> TransactionalIdLookup.listTransactionalIds(requests, id)
+                                .thenApply(states -> states.stream()
+                                        .map(state -> state.transactionalId())
+                                        .toList())));
         return lookup.whenComplete((ids, failure) -> pendingIdLookups.remove(producerId, lookup));
     }
 

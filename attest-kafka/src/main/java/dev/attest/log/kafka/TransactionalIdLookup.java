@@ -1,7 +1,4 @@
 package dev.attest.log.kafka;
-import org.apache.kafka.common.requests.FindCoordinatorResponse;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
 
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
@@ -15,9 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.ListTransactionsRequest;
 import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -63,8 +63,15 @@ final class TransactionalIdLookup {
         var request = new FindCoordinatorRequestData()
                 .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
                 .setCoordinatorKeys(List.of("~attest-access-check"));
-        return loop.call(Route.ANY_BROKER, POLICY, new FindCoordinatorRequest.Builder(request), response ->
-                ((FindCoordinatorResponse) response).coordinators().get(0).errorCode() != Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+        return loop.call(
+                Route.ANY_BROKER,
+                POLICY,
+                new FindCoordinatorRequest.Builder(request),
+                response -> ((FindCoordinatorResponse) response)
+                                .coordinators()
+                                .get(0)
+                                .errorCode()
+                        != Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
     }
 
     /** Returns {@code states} if the coordinators are still those of {@code before}. */

@@ -8,6 +8,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.OpenProducer;
 import dev.attest.log.ProducerRecords;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
@@ -312,7 +313,18 @@ public final class SimulatedLog implements Log {
 
     @Override
     public CompletableFuture<Boolean> isForgottenProducer(long producerId) {
-        return connection.call(new Route(Route.Kind.ADMIN, "transactions"), DELIVERY_TIMEOUT_MS, () -> cluster.isForgottenProducer(producerId));
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "transactions"),
+                DELIVERY_TIMEOUT_MS,
+                () -> cluster.isForgottenProducer(producerId));
+    }
+
+    @Override
+    public CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(TopicPartition partition) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(partition, SimulatedPartition::findOldestOpenProducer));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.attest.log.Cursor;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.LogException;
 import dev.attest.log.OffsetRange;
+import dev.attest.log.OpenProducer;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.TransactionId;
 import dev.attest.store.InputPosition;
@@ -120,6 +121,10 @@ public final class SimulatedPartition {
                 .map(producerId -> new TransactionId(
                         producerId, getProducerState(producerId).epoch()))
                 .toList();
+    }
+
+    Optional<OpenProducer> findOldestOpenProducer() {
+        return listOpenTransactions().stream().findFirst().map(id -> new OpenProducer(id, openProducerIds.firstKey()));
     }
 
     /** Returns the header of every batch from {@code offset} on. */
@@ -249,28 +254,6 @@ public final class SimulatedPartition {
             }
         }
         appendMarker(marker.getTransactionId(), /* isCommit= */ false, marker.coordinatorEpoch());
-    }
-
-    /** Like {@link #loseLastMarker}, but an abort marker of the same producer follows in this partition alone. */
-    public void replaceLastMarkerWithAbort() {
-        Entry marker = findLastMarker();
-        Objects.requireNonNull(marker.group()).decision = BatchHeader.Kind.ABORT;
-        BatchHeader abort = createHeader(
-                marker.offset(),
-                marker.header().getTransactionId(),
-                BatchHeader.Kind.ABORT,
-                -1,
-                marker.header().coordinatorEpoch());
-        entries.set(
-                findIndex(marker.offset()),
-                new Entry(
-                        abort,
-                        marker.leaderEpoch(),
-                        marker.appendTimeMs(),
-                        null,
-                        marker.group(),
-                        marker.previousState()));
-        electLeader();
     }
 
     /** Ignores the markers that decide no record. */

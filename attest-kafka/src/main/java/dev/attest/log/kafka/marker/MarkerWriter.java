@@ -1,10 +1,13 @@
 package dev.attest.log.kafka.marker;
 
+import dev.attest.log.OpenProducer;
 import dev.attest.log.TransactionId;
 import dev.attest.log.kafka.marker.OpenTransactionLookup.OpenTransaction;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.KafkaException;
@@ -17,6 +20,16 @@ import org.apache.kafka.common.requests.WriteTxnMarkersRequest.TxnMarkerEntry;
 /** Writes a missing marker instead of the transaction's coordinator. */
 public final class MarkerWriter {
     private MarkerWriter() {}
+
+    /** See {@link dev.attest.log.Log#findOldestOpenProducer}. */
+    public static CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(
+            RequestLoop loop, TopicPartition partition) {
+        return loop.call(new Route.Leader(partition), MarkerRepair.POLICY, OpenTransactionLookup.INSTANCE, partition)
+                .thenApply(transactions -> transactions.stream()
+                        .min(Comparator.comparingLong(OpenTransaction::startOffset))
+                        .map(open -> new OpenProducer(
+                                new TransactionId(open.producerId(), open.producerEpoch()), open.startOffset())));
+    }
 
     /** See {@link dev.attest.log.Log#writeCommitMarker}. */
     public static CompletableFuture<Void> endTransaction(
