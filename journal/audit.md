@@ -16,19 +16,46 @@
 
 ## Wrong guesses
 
-- *A round may advance an anchor's epoch once the confirmed transactions pass.* `models/audit.pml` failed after 41,196 states. A transaction in flight can be lost in that election, and a successor takes it for one of the new epoch. A checkpoint now waits for it (`IGNORE_LATER_WRITES`). The model then held for 12 million states with 7 offsets; its default is 6.
+- *A round may advance an anchor's epoch once the confirmed transactions pass.* `models/audit.pml` failed after 41,196 states. A transaction in flight can be lost in that election, and a successor takes it for one of the new epoch. A checkpoint now waits for it (`IGNORE_LATER_WRITES`). The model holds for 10.2 million states, and each of its nine mutations fails within 44,000.
 - *An intact transaction proves its producer's earlier ones.* Only within one leader epoch. The named input range was one commit short.
 - *A repair adopts every transaction that it names.* The record of a conflict also names one that aborted everywhere, which then counted as lost.
 - *Tasks share a lookup if they ask for the same start time.* That time could be in the future, so each task sent its own: 8 million pending calls.
+- *The batch at the last stable offset is the hanging transaction's.* Kafka keeps a transaction open after retention has deleted its records. The search now starts from `DescribeProducers`.
+- *The audit stops truncation under frequent restarts.* `TruncationDelayTest` failed for 2 of 12 scheduler seeds. Its workload had implausible timestamps, whose IDs get the brokers' clock and so pinned the rebuild start.
 
 ## Lost commits without a receipt
 
-After an election of its changelog, an acquisition compares the committed results in shared partitions with the indexes of all changelogs. It cannot tell which task had an uncounted result, so each task with such an election halts. It reads at most 2^24 offsets, and gives no verdict if another changelog does not reach back far enough.
+A power loss can remove a session from the changelog, the control topic, the consumer group and `__transaction_state`, and leave its results. The first version then took them for another system's. In shared outputs it read only the last 2^24 offsets, so a task that came back after a rebuild missed them too.
 
-**What no evidence decides.** Two histories end alike: an output has a committed transaction of a producer ID that no coordinator, control record, receipt or changelog knows, and the changelog has had an election. In one, a power loss removed every record of a session, and the task must halt. In the other, another system wrote there while the brokers restarted, and the task must run. A further record elsewhere can be lost with the others, and results carry only their input's headers. A result that names its input could separate them for the payments job; that is not built.
+**Decision.** After an unchecked election of its changelog, an acquisition must explain every committed transaction from its recorded offsets on: an output index counts it, or a coordinator lists its producer under another application's ID. A producer that Kafka has forgotten counts as the task's. In shared outputs the search cannot tell which task had a result, so each task with such an election halts.
+
+| Gap | Closed by |
+| --- | --- |
+| Nothing names the producer | `Log.isForgottenProducer` |
+| The limit of 2^24 offsets | An anchor for every shared partition, from one lookup for each worker. Idle tasks and failing processors renew it, so a healthy search covers a round and the downtime |
+| The first commits after `recover` | The command records the outputs' ends in its commit, its baseline and a checkpoint. They were empty, and the owner's own record could be lost with its commits |
+| Every record after the identity is lost | If the control topic has had an election since that record, the search starts at offset 0 |
+| The output reuses offsets below the anchor | The search starts at the end of the anchor's epoch, if that is lower |
+
+| Option | Outcome |
+| --- | --- |
+| Halt for every unknown producer | The documented ACLs hide other systems' IDs. A shared dead-letter topic and one broker restart would halt healthy tasks. So a worker first asks whether it may describe an arbitrary ID |
+| Also require an election of the control topic | Not built. No commit waits for the record of its producer IDs, so that record can be absent without one |
+| An aborted record in each output that names the session | Not built. It survives whenever the results do, but `read_uncommitted` readers, Kafka's default, would get it, and a failover would take one more transaction |
+| Bound the search by timestamps | Not built. Safety would rest on clocks |
+
+**Cost.** In a shared output, that acquisition reads what all tasks have written since its anchor: about 12 million records for 30 s at 400,000 events/s. Exclusive outputs, the main job's default, cost one partition. If another system's transactional ID has expired after it wrote there, a healthy task halts once.
+
+### What no evidence decides
+
+Both cases need the loss of commits that no disk has, and of their group offsets and write receipts.
+
+**The ACLs hide transactional IDs.** The changelog has had an election, and an output has a committed transaction whose producer ID neither the control topic nor a visible coordinator entry names. In one history, a power loss removed those records of a session, and the task must halt. In the other, another system wrote it while the brokers restarted, and the task must run. A record in another partition can be lost with the rest, and a result has only its input's headers. A halt would stop healthy tasks at each such restart. With Describe on all transactional IDs, the second history shows its ID.
+
+**Another changelog is truncated.** A task was down for longer than the truncation delay, and its changelog has had an election. A shared output has a transaction from that time, and another task has since deleted that part of its changelog. In one history the deleted index counted all its records. In the other, some were those of this task's lost commit. The index was the only attribution. To keep it, one halted task would have to stop every truncation, and a halt would follow each long rebuild during which a broker restarts.
 
 ## Open
 
 - Results that expire before any audit halt the task if an election came between, even a clean one. A stopping worker therefore audits once more.
 - Anchors compare only offsets. An unclean election of a replica whose stale tail is longer than the audited results is not noticed.
-- Of 2,000 seeds with generated damage, 8 failed on the first version: 5 stalls without a halt, 2 with repeats, and 1 with a missing result. They are not analyzed yet.
+- The search of shared outputs skips a transaction for which another task has a write receipt, unless the control topic lists its session for this task. That bounds its memory. It misses a lost commit if the control topic has lost that listing, and a delayed request has also replaced this task's receipt.

@@ -12,8 +12,8 @@
 
 **Failed attempt.** An index of format version 2 violated `FormatsFollowFeatureLevel` at level 1. No release has an index, so version 1 holds the count.
 
-## Still open
+## Markers that others write
 
-With Kafka 4.3 or later, `MarkerRepair` writes the marker first, from the coordinator's outcome alone (`SkippedMarkerIT#transactionThatLostItsLastBatchGetsNoCommitMarker`, `@KnownBug`). No fix was attempted. Requiring the same proof would block intact partitions whose [skipped marker](skipped-markers.md) is of a transaction without an index. A check only where an index exists is left to try.
+With Kafka 4.3 or later, `MarkerRepair` writes the marker first, from the coordinator's outcome alone. Requiring the same proof would block intact partitions whose [skipped marker](skipped-markers.md) is of a transaction without an index. On Kafka 4.2.2, an independent model tester left the worker running, and its producer's next commit marker committed the remaining part: 2,449 of 30,012 results were missing, without a halt.
 
-On Kafka 4.2.2, an independent model tester left the worker running. It logged the error, and its producer's next commit marker then committed the remaining part: 2,449 of 30,012 results were missing, without a halt. That case has no test of its own.
+That part holds only right results, so the marker stays. [The audit](audit.md) counts the records behind any marker, and halts the task (`LostOutputIT`, `OutputAuditTest#committedPartOfATransactionHaltsTheTask`).

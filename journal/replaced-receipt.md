@@ -32,11 +32,11 @@ receipts and the loss of their commits. It now reads the group after the fence.
 **Cost.** About 20 bytes for each receipt, and two more requests for its check. The read of the group overlaps only the
 barrier. The time was not measured.
 
-## Open
+## A delayed request
 
 A fenced session's delayed `OffsetCommit` restores an older receipt (`DELAYED_RECEIPT`).
 The group then holds what it does after a loss of the newer one, so no field of that one can help.
-`SharedOutputLossTest#noResultRepeatsAfterADelayedRequestRestoresAnOlderReceipt` shows it.
+The [search of shared outputs](audit.md#lost-commits-without-a-receipt) finds the loss instead (`SharedOutputLossTest#noResultRepeatsAfterADelayedRequestRestoresAnOlderReceipt`).
 
 | Against the delayed request | Outcome |
 | --- | --- |

@@ -10,6 +10,6 @@
 
 **Cost.** An acquisition reads all that other producers have written to the task's partition since its last commit. If that includes a transaction, it also waits for every transaction coordinator. Each acquisition or rotation adds one control record for each task, for which no commit waits.
 
-**Open.** The third variant, if the control topic lacks that record too (`#noResultRepeatsAfterKafkaLosesEveryRecordOfTheProducer`, `@KnownBug`). Only the result itself could then name its producer, and results carry exactly their input's headers. A halt for every unknown producer would stop healthy tasks, since the ACLs hide other systems' IDs.
+The third variant without that control record is covered by [the audit](audit.md#lost-commits-without-a-receipt).
 
 **Failed attempt.** A producer ID that wrote the task's last surviving commit counted as a session's. That misses a session that began in the lost tail, and the other producers of the same session.

@@ -8,7 +8,6 @@ import dev.attest.log.BatchHeader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
-import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
 import java.util.Collections;
 import java.util.Comparator;
@@ -121,29 +120,17 @@ final class SharedOrphanSearch {
     }
 
     /**
-     * One request stores all receipts of a transaction. So while any task has one of it or of a successor, each task's own
-     * receipt shows its loss, unless the delayed request of an earlier session has replaced it.
+     * One request stores all receipts of a transaction. So while any task has one of it or of a successor, this task's own
+     * receipt shows its loss. A delayed request can replace that, so the task's known sessions get no such exemption.
      */
     private CompletableFuture<Void> readReceipts() {
         return reader.sendRequest("read the write receipts", log -> log.fetchPublishedOffsets(changelogs))
-                .thenAccept(offsets -> {
-                    int ownSession = Optional.ofNullable(offsets.get(history.changelog))
-                            .flatMap(WriteReceipt::decodeOffset)
-                            .map(receipt -> findSessionIndex(receipt.transaction()))
-                            .orElse(Integer.MAX_VALUE);
-                    offsets.values().stream()
-                            .flatMap(offset -> WriteReceipt.decodeOffset(offset).stream())
-                            .flatMap(receipt -> receipt.listAppends().stream())
-                            .map(WriteReceipt.Append::transaction)
-                            .filter(transaction -> findSessionIndex(transaction) <= ownSession)
-                            .forEach(transaction -> receiptEpochs.merge(
-                                    transaction.producerId(), transaction.producerEpoch(), Math::max));
-                });
-    }
-
-    /** Returns -1 unless the control topic lists its session for this task. */
-    private int findSessionIndex(TransactionId transaction) {
-        return Math.floorDiv(ownProducerIds.indexOf(transaction.producerId()), TransactionWriter.MAX_TURN_COUNT + 1);
+                .thenAccept(offsets -> offsets.values().stream()
+                        .flatMap(offset -> WriteReceipt.decodeOffset(offset).stream())
+                        .flatMap(receipt -> receipt.listAppends().stream())
+                        .map(WriteReceipt.Append::transaction)
+                        .filter(id -> !ownProducerIds.contains(id.producerId()))
+                        .forEach(id -> receiptEpochs.merge(id.producerId(), id.producerEpoch(), Math::max)));
     }
 
     private CompletableFuture<Void> readOutput(TopicPartition output) {
