@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -100,7 +101,9 @@ public final class CompleteTransaction {
     /** Returns the partitions that can have a hanging transaction, the changelog's first. */
     private static List<TopicPartition> listUnstablePartitions(DamagedLog log) {
         Map<TopicPartition, CompletableFuture<Boolean>> checks = new LinkedHashMap<>();
-        streamPartitions(log).forEach(partition -> checks.put(partition, log.mayHaveHangingTransaction(partition)));
+        streamPartitions(log)
+                .forEach(partition -> checks.put(
+                        partition, log.findFirstOpenProducer(partition).thenApply(Optional::isPresent)));
         return checks.entrySet().stream()
                 .filter(check -> log.waitForResult("the first open transaction of " + check.getKey(), check.getValue()))
                 .map(Map.Entry::getKey)

@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.LostResults;
@@ -22,7 +20,6 @@ import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
 import dev.attest.control.RecoveryState;
 import dev.attest.execution.OutputPartitionCounts;
-import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
@@ -382,31 +379,14 @@ public final class DamagedLog implements AutoCloseable {
 
     /** Returns the transaction of a session that holds the last stable offset of {@code partition}, if no coordinator will end it. */
     Optional<HangingTransaction> findHangingTransaction(TopicPartition partition, List<Long> producerIds) {
-        return waitForResult("the first open transaction of " + partition, mayHaveHangingTransaction(partition))
-                ? runAudit(reader -> HangingTransaction.findAtStableOffset(reader, partition, producerIds))
-                : Optional.empty();
-    }
-
-    /** Gives false if no transaction is open, or a coordinator will end the first one, for which the audit would wait. */
-    CompletableFuture<Boolean> mayHaveHangingTransaction(TopicPartition partition) {
-        Log log = source.getLog();
-        return findFirstOpenProducer(partition)
-                .thenCompose(found -> found.map(producerId -> log.isSessionProducer(producerId)
-                                .thenCompose(isKnown ->
-                                        isKnown ? log.hasWrittenAllMarkers(producerId) : completedFuture(true)))
-                        .orElseGet(() -> completedFuture(false)));
+        return runAudit(reader -> HangingTransaction.findAtStableOffset(reader, partition, producerIds));
     }
 
     /** Gives the producer ID of the transaction that holds the last stable offset. */
     CompletableFuture<Optional<Long>> findFirstOpenProducer(TopicPartition partition) {
-        Log log = source.getLog();
-        return log.getStableOffset(partition)
-                .thenCompose(offset -> log.readBatches(partition, offset, 1))
-                .thenApply(page -> page.batches().stream()
-                        .limit(1)
-                        .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL)
-                        .map(BatchHeader::producerId)
-                        .findFirst());
+        return source.getLog()
+                .findOldestOpenProducer(partition)
+                .thenApply(open -> open.map(found -> found.id().producerId()));
     }
 
     List<Long> listProducerIds(int task) {
