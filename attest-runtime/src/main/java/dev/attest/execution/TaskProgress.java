@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -142,27 +143,44 @@ final class TaskProgress {
                         .toList());
     }
 
+    /**
+     * The pending time is the earliest at which this task's work can cause a record of {@code feedback}, with the delays of all
+     * stages on the way. A lower estimate would leave the remainder to the promises, which advance by one delay in each round.
+     */
     private TimeReport.Cycle reportCycle(
             StageCaller feedback, Cycle cycle, OperatorGraph graph, Watermarks watermarks) {
-        LogicalTime pendingTime =
+        LogicalTime initialTime =
                 graph.isFedBySource(feedback) ? LogicalTime.MAX : computeUnusedBound(graph, watermarks);
-        long sentCount = 0;
-        for (StageCaller stage : cycle.stages()) {
-            pendingTime = LogicalTime.min(pendingTime, stage.getInput().getFirstTime());
+        Map<StageCaller, LogicalTime> arrivalTimes = new HashMap<>();
+        cycle.stages().forEach(stage -> arrivalTimes.put(stage, stage.addDelay(initialTime)));
+        // No shortest path passes a stage twice.
+        for (int length = 0; length < cycle.stages().size(); length++) {
             for (Operator writer : graph.listOperators()) {
-                SendWindow window = writer.findOutput(stage.getTopic());
-                if (window == null) {
-                    continue;
-                }
-                sentCount += cycle.operators().contains(writer) ? window.getSentCount() : 0;
-                for (Caller caller : writer.callers) {
-                    if (!cycle.stages().contains(caller)) {
-                        pendingTime =
-                                LogicalTime.min(pendingTime, caller.getCallKey().time());
-                    }
+                LogicalTime callTime = computeCallTime(writer, arrivalTimes);
+                for (SendWindow output : writer.outputs) {
+                    arrivalTimes.computeIfPresent(
+                            output.getStage(), (stage, time) -> LogicalTime.min(time, stage.addDelay(callTime)));
                 }
             }
         }
-        return new TimeReport.Cycle(feedback.addDelay(pendingTime), sentCount);
+        long sentCount = cycle.operators().stream()
+                .flatMap(operator -> operator.outputs.stream())
+                .filter(output -> arrivalTimes.containsKey(output.getStage()))
+                .mapToLong(SendWindow::getSentCount)
+                .sum();
+        return new TimeReport.Cycle(Objects.requireNonNull(arrivalTimes.get(feedback)), sentCount);
+    }
+
+    /** Returns the lowest time of a further call, with {@code arrivalTimes} in place of the watermarks of a cycle's stages. */
+    private static LogicalTime computeCallTime(Operator operator, Map<StageCaller, LogicalTime> arrivalTimes) {
+        LogicalTime time = LogicalTime.MAX;
+        for (Caller caller : operator.callers) {
+            time = LogicalTime.min(
+                    time,
+                    caller instanceof StageCaller stage && arrivalTimes.containsKey(stage)
+                            ? LogicalTime.min(stage.getInput().getFirstTime(), arrivalTimes.get(stage))
+                            : caller.getCallKey().time());
+        }
+        return time;
     }
 }

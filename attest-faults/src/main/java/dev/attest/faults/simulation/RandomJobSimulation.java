@@ -9,6 +9,7 @@ import dev.attest.faults.eventtime.RandomJob;
 import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.workload.RandomJobWorkload;
+import dev.attest.program.EventTimeState;
 import dev.attest.program.RecordCounts;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.FeatureLevel;
@@ -52,6 +53,11 @@ final class RandomJobSimulation {
         environment.recorder().addInvariant(this::observeEvent);
         if (trace != null) {
             trace.accept(job.toString());
+            environment.recorder().addInvariant(event -> {
+                if (event instanceof Event.Committed committed) {
+                    trace.accept("  " + EventTimeState.findInProgress(committed.commit().header().progress()));
+                }
+            });
         }
     }
 

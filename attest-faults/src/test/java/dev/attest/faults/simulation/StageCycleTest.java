@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StageCycleTest {
     private static final int RECORD_COUNT = 100;
     private static final Topic<String, Integer> INPUT = Topic.of("input", Serdes.String(), Serdes.Integer());
+    private static final Topic<String, Integer> OTHER_INPUT = Topic.of("other", Serdes.String(), Serdes.Integer());
     private static final Topic<String, Integer> OUTPUT = Topic.of("output", Serdes.String(), Serdes.Integer());
     private static final WindowSpec<String, Integer> COUNTS =
             WindowSpec.tumbling("counts", Serdes.String(), Serdes.Integer(), Duration.ofMillis(10), Duration.ZERO);
@@ -69,6 +70,22 @@ class StageCycleTest {
                 .build());
 
         assertThatThrownBy(driver::processInput).hasMessageContainingAll("stage1", "addFeedback");
+    }
+
+    @Test
+    void cycleWithoutDelayBehindADelayedStageBecomesIdle() {
+        var store = KeyValueSpec.of("store", Serdes.String(), Serdes.Integer());
+        TestDriver driver = new TestDriver(createCounting()
+                .addStore(store)
+                .addFeedback(createStage(1), Duration.ofSeconds(1), Processors.forward(createStage(2)))
+                .uses(store)
+                .addFeedback(createStage(2), Duration.ZERO, Processors.forward(createStage(2)))
+                .uses(store)
+                .addInput(OTHER_INPUT, InputMode.MERGED, Processors.forward(createStage(1)))
+                .build());
+
+        // The driver throws if commits do not end.
+        assertThat(countBacklog(driver, 1)).as("counted records").isEqualTo(RECORD_COUNT);
     }
 
     /** Sends {@link #RECORD_COUNT} records and one that closes their windows, and returns the sum of the counts. */
