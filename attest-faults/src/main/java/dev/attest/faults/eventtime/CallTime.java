@@ -1,14 +1,24 @@
 package dev.attest.faults.eventtime;
 
+import dev.attest.store.io.ByteReader;
 import java.util.Comparator;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** The specification's logical time. */
-record CallTime(long ms, long round, long pass) implements Comparable<CallTime> {
+public record CallTime(long ms, long round, long pass) implements Comparable<CallTime> {
     static final CallTime ZERO = ofTimestamp(0);
 
     private static final Comparator<CallTime> ORDER = Comparator.comparingLong(CallTime::ms)
             .thenComparingLong(CallTime::round)
             .thenComparingLong(CallTime::pass);
+
+    /** Returns the time in the header of a record of an ordered stage. */
+    public static CallTime readHeader(ConsumerRecord<byte[], byte[]> record) {
+        ByteReader header =
+                new ByteReader(record.headers().lastHeader("attest.source").value());
+        header.skip(1);
+        return new CallTime(header.readVarLong(), header.readSignedVarLong(), header.readVarLong());
+    }
 
     static CallTime ofTimestamp(long timestampMs) {
         return new CallTime(timestampMs, 0, 0);

@@ -41,10 +41,7 @@ final class FloorProbe {
         if (input == null) {
             throw new AssertionError("input " + inputId + " is aborted, or was processed twice");
         }
-        ByteReader header =
-                new ByteReader(record.headers().lastHeader("attest.source").value());
-        header.skip(1);
-        CallTime time = new CallTime(header.readVarLong(), header.readSignedVarLong(), header.readVarLong());
+        CallTime time = CallTime.readHeader(record);
         times.put(inputId, time);
         long maxTimestampMs = maxTimestampsMs.merge(
                 input.source() + "-" + input.partition(),

@@ -287,7 +287,7 @@ public final class History {
         if (step.inputs.isEmpty()) {
             return List.of();
         }
-
+        model.prepareCommit(step.commit.header().progress());
         List<Result> results = model.computeResults(step.inputs, step.outputs);
         if (!isLogDamaged) {
             TaskModel.checkEqual(results.size(), step.outputs.size(), () -> "the result count");

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.faults.eventtime.CallTime;
+import dev.attest.store.InputProgress;
 import dev.attest.faults.simulation.workload.OrdersApplication.Order;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,7 +40,7 @@ final class OrdersModel implements TaskModel {
         }
     }
 
-    /** {@code content} has the form of {@link #describeRecord}. */
+    /** {@code content} has the form of {@link #describeSale}. */
     private record ProcessedSale(String content, long sequence) {}
 
     private record Visits(long count, long expiryMs) {}
@@ -59,25 +61,28 @@ final class OrdersModel implements TaskModel {
     private final List<ConsumerRecord<byte[], byte[]>> bufferedSales = new ArrayList<>();
     private final Map<Long, ProcessedSale> uncoveredSales = new HashMap<>();
     private final Map<String, Long> saleSequencesBySource = new HashMap<>();
-    private final NavigableSet<Long> possibleTimesMs;
+    private final List<String> expectedDeadLetters = new ArrayList<>();
+    private final InputTimestamps timestamps;
     private final BooleanSupplier isLogDamaged;
-    private long streamTimeMs;
+    private final OperatorTime time;
 
     /** The stream time that sales see, which follows that of the sources. */
     private long salesTimeMs;
 
     private long processedSaleCount;
 
-    OrdersModel(
-            OrdersApplication application,
-            int partition,
-            NavigableSet<Long> possibleTimesMs,
-            BooleanSupplier isLogDamaged) {
+    OrdersModel(OrdersApplication application, int partition, InputTimestamps timestamps, BooleanSupplier isLogDamaged) {
+        this.timestamps = timestamps;
         this.isLogDamaged = isLogDamaged;
-        this.possibleTimesMs = possibleTimesMs;
+        time = new OperatorTime(application.visits().name(), timestamps, isLogDamaged);
         this.application = application;
         this.periodMs = application.periodMs();
         this.partition = partition;
+    }
+
+    @Override
+    public void prepareCommit(InputProgress progress) {
+        time.beginCommit(progress);
     }
 
     @Override
@@ -90,24 +95,18 @@ final class OrdersModel implements TaskModel {
             SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
             List<ConsumerRecord<byte[], byte[]>> outputs) {
         Map<String, Deque<ConsumerRecord<byte[], byte[]>>> queues = new TreeMap<>();
-        List<String> expectedDeadLetters = new ArrayList<>();
         inputs.forEach((topic, records) -> {
-            Deque<ConsumerRecord<byte[], byte[]>> queue = new ArrayDeque<>();
-            queues.put(topic, queue);
-            for (ConsumerRecord<byte[], byte[]> record : records) {
-
-                if (topic.equals(OrdersApplication.ORDERS.name())
-                        && Order.parse(getText(record.value())).isBad()) {
-                    expectedDeadLetters.add(describeRecord(record));
-                } else if (topic.equals(SALES_TOPIC)) {
-                    bufferedSales.add(record);
-                } else {
-                    queue.add(record);
-                }
+            if (topic.equals(SALES_TOPIC)) {
+                bufferedSales.addAll(records);
+            } else {
+                queues.put(topic, new ArrayDeque<>(records));
             }
         });
+        expectedDeadLetters.clear();
         expectedSales.clear();
         selectTopic(outputs, OrdersApplication.TRACE.name()).forEach(line -> followLine(getText(line.value()), queues));
+        queues.values().forEach(this::removeBadOrders);
+        time.endCommit();
         matchSales();
         queues.forEach((topic, queue) ->
                 TaskModel.checkEqual(0, queue.size(), () -> "the number of skipped records of " + topic));
@@ -120,7 +119,7 @@ final class OrdersModel implements TaskModel {
         TaskModel.checkEqual(
                 expectedSales.stream().sorted().toList(),
                 selectTopic(outputs, SALES_TOPIC)
-                        .map(OrdersModel::describeRecord)
+                        .map(OrdersModel::describeSale)
                         .sorted()
                         .toList(),
                 () -> "the list of sales");
@@ -128,11 +127,8 @@ final class OrdersModel implements TaskModel {
 
     @Override
     public void checkState(CommittedState state) {
-        long maxTimeMs = state.getStreamTimeMs();
-        TaskModel.checkEqual(
-                true,
-                maxTimeMs >= streamTimeMs,
-                () -> "whether stream time " + maxTimeMs + " has reached " + streamTimeMs);
+        long timeMs = time.getTimeMs();
+        TaskModel.checkEqual(Math.max(timeMs, salesTimeMs), state.getStreamTimeMs(), () -> "the stream time");
         checkStore(state, OrdersApplication.PROFILE_TABLE, profiles);
         checkStore(state, OrdersApplication.ITEMS, items);
         checkStore(state, OrdersApplication.REVENUE, revenue);
@@ -140,28 +136,16 @@ final class OrdersModel implements TaskModel {
                 sum,
                 state.getWindowValue(application.spending(), due.customer(), due.timeMs() - 3 * periodMs),
                 () -> "the window " + due));
-        List<Object> liveEntries = List.of(
-                state.getKeyValueStore(application.visits()).scan(null, null).toList(),
-                orderTimestampsMs.keySet().stream()
-                        .filter(pair -> state.containsMember(application.seenOrders(), pair.get(0), pair.get(1)))
-                        .toList());
-        // A bad order advances the time of these stores without a trace line.
-        long timeMs = possibleTimesMs.subSet(streamTimeMs, true, maxTimeMs, true).stream()
-                .filter(candidateMs -> listLiveEntries(candidateMs).equals(liveEntries))
-                .findFirst()
-                .orElse(streamTimeMs);
-        TaskModel.checkEqual(listLiveEntries(timeMs), liveEntries, () -> "the list of visits and seen orders");
-    }
-
-    private List<Object> listLiveEntries(long timeMs) {
-        return List.of(
-                visits.entrySet().stream()
-                        .filter(entry -> timeMs <= entry.getValue().expiryMs())
-                        .map(entry -> Map.entry(entry.getKey(), entry.getValue().count()))
-                        .toList(),
-                orderTimestampsMs.keySet().stream()
-                        .filter(pair -> isSeen(pair, timeMs))
-                        .toList());
+        SortedMap<String, Long> liveVisits = new TreeMap<>();
+        visits.forEach((customer, entry) ->
+                liveVisits.compute(customer, (key, absent) -> timeMs <= entry.expiryMs() ? entry.count() : null));
+        checkStore(state, application.visits(), liveVisits);
+        orderTimestampsMs
+                .keySet()
+                .forEach(pair -> TaskModel.checkEqual(
+                        isSeen(pair, timeMs),
+                        state.containsMember(application.seenOrders(), pair.get(0), pair.get(1)),
+                        () -> "the presence of " + pair));
     }
 
     private static <V> void checkStore(
@@ -183,27 +167,27 @@ final class OrdersModel implements TaskModel {
         long windowMs = windowsByCloseTime.isEmpty()
                 ? Long.MAX_VALUE
                 : windowsByCloseTime.firstKey().timeMs();
-        // A handler sees the time at which it is due.
-        streamTimeMs = Math.max(streamTimeMs, Math.min(Long.parseLong(fields[2]), Math.min(timerMs, windowMs)));
+        long lineTimeMs = Long.parseLong(fields[2]);
         String expected;
-        if (Math.min(timerMs, windowMs) <= streamTimeMs) {
-            possibleTimesMs.add(Math.min(timerMs, windowMs));
-            boolean isTimer = timerMs == windowMs ? fields[0].equals("timer") : timerMs < windowMs;
-            expected = isTimer ? fireTimer() : closeWindow();
-
+        if (Math.min(timerMs, windowMs) <= Math.max(time.getTimeMs(), lineTimeMs)) {
+            time.addHandlerCall(Math.min(timerMs, windowMs));
+            expected = timerMs < windowMs ? fireTimer() : closeWindow();
         } else {
-            Deque<ConsumerRecord<byte[], byte[]>> queue = queues.get(fields[0]);
-            expected = queue == null || queue.isEmpty() ? "no line" : processRecord(queue.remove());
+            Deque<ConsumerRecord<byte[], byte[]>> queue = queues.getOrDefault(fields[0], new ArrayDeque<>(0));
+            removeBadOrders(queue);
+            expected = queue.isEmpty() ? "no line" : processRecord(queue.remove(), lineTimeMs);
         }
         TaskModel.checkEqual(expected, line, () -> "the trace line");
-        checkTimeIsPossible(streamTimeMs);
     }
 
-    private void checkTimeIsPossible(long timeMs) {
-        TaskModel.checkEqual(
-                true,
-                possibleTimesMs.contains(timeMs),
-                () -> "whether a committed record or handler has stream time " + timeMs);
+    /** Removes the first records of {@code queue} that become dead letters. They have no trace line. */
+    private void removeBadOrders(Deque<ConsumerRecord<byte[], byte[]>> queue) {
+        while (!queue.isEmpty()
+                && queue.element().topic().equals(OrdersApplication.ORDERS.name())
+                && Order.parse(getText(queue.element().value())).isBad()) {
+            time.addFailedCall(queue.element());
+            expectedDeadLetters.add(describeRecord(queue.remove()));
+        }
     }
 
     private String fireTimer() {
@@ -221,8 +205,8 @@ final class OrdersModel implements TaskModel {
                 List.of(window.getKey().customer(), window.getValue()));
     }
 
-    private String processRecord(ConsumerRecord<byte[], byte[]> record) {
-        streamTimeMs = Math.max(streamTimeMs, record.timestamp());
+    private String processRecord(ConsumerRecord<byte[], byte[]> record, long timeMs) {
+        time.addRecordCall(record, timeMs);
         String key = getText(record.key());
         Object result = "";
         if (record.topic().equals(OrdersApplication.ORDERS.name())) {
@@ -237,13 +221,14 @@ final class OrdersModel implements TaskModel {
     private void processSale(long offset, long timeMs, String result) {
         String[] fields = result.split("=|,| at |: ", -1);
         salesTimeMs = Math.max(salesTimeMs, Math.max(timeMs, Long.parseLong(fields[3])));
-        checkTimeIsPossible(timeMs);
+        TaskModel.checkEqual(
+                true, timestamps.containsTimestamp(timeMs), () -> "whether a record has the stream time of sale " + result);
         TaskModel.checkEqual(salesTimeMs, timeMs, () -> "the stream time of sale " + result);
         TaskModel.checkEqual(
                 revenue.merge(fields[0], Long.parseLong(fields[2]), Long::sum),
                 Long.valueOf(fields[4]),
                 () -> "the revenue after sale " + result);
-        ProcessedSale sale = new ProcessedSale(result.substring(0, result.indexOf(':')), processedSaleCount++);
+        ProcessedSale sale = new ProcessedSale(result.substring(0, result.indexOf(':')) + ", time " + timeMs, processedSaleCount++);
         if (!isLogDamaged.getAsBoolean()) {
             TaskModel.checkEqual(null, uncoveredSales.put(offset, sale), () -> "the earlier call for offset " + offset);
         }
@@ -268,7 +253,7 @@ final class OrdersModel implements TaskModel {
             }
             sales.remove();
             TaskModel.checkEqual(
-                    describeRecord(sale), processed.content(), () -> "the sale at offset " + sale.offset());
+                    describeSale(sale), processed.content(), () -> "the sale at offset " + sale.offset());
             TaskModel.checkEqual(
                     true,
                     !waitingSources.contains(source)
@@ -279,6 +264,7 @@ final class OrdersModel implements TaskModel {
     }
 
     private Object processOrder(String customer, Order order, long timestampMs) {
+        long streamTimeMs = time.getTimeMs();
         boolean isNew = !isSeen(List.of(customer, order.id()), streamTimeMs) && isInWindow(timestampMs, streamTimeMs);
         if (isNew) {
             orderTimestampsMs.put(List.of(customer, order.id()), timestampMs);
@@ -290,8 +276,6 @@ final class OrdersModel implements TaskModel {
         } else {
             items.put(customer + "/" + order.product(), order.amount());
             timers.add(new Due(periodStartMs + periodMs, customer));
-            // A handler that fails leaves stream time at its timer, without a trace line.
-            possibleTimesMs.add(periodStartMs + periodMs);
         }
         boolean isOnTime = false;
         for (long closeMs : List.of(periodStartMs + 2 * periodMs, periodStartMs + 3 * periodMs)) {
@@ -303,7 +287,7 @@ final class OrdersModel implements TaskModel {
         Visits previous = visits.get(customer);
         long visitCount = previous == null || previous.expiryMs() < streamTimeMs ? 1 : previous.count() + 1;
         visits.put(customer, new Visits(visitCount, streamTimeMs + periodMs));
-        expectedSales.add(order.product() + "=" + partition + "," + order.amount() + " at " + timestampMs);
+        expectedSales.add(order.product() + "=" + partition + "," + order.amount() + " at " + timestampMs + ", time " + streamTimeMs);
         return List.of(
                 isNew,
                 isOnTime,
@@ -326,12 +310,16 @@ final class OrdersModel implements TaskModel {
     }
 
     private String formatLine(String subject, long position, Object result) {
-        return subject + "|" + position + "|" + streamTimeMs + "|" + result;
+        return subject + "|" + position + "|" + time.getTimeMs() + "|" + result;
     }
 
     private static Stream<ConsumerRecord<byte[], byte[]>> selectTopic(
             List<ConsumerRecord<byte[], byte[]>> records, String topic) {
         return records.stream().filter(record -> record.topic().equals(topic));
+    }
+
+    private static String describeSale(ConsumerRecord<byte[], byte[]> sale) {
+        return describeRecord(sale) + ", time " + CallTime.readHeader(sale).ms();
     }
 
     private static String describeRecord(ConsumerRecord<byte[], byte[]> record) {

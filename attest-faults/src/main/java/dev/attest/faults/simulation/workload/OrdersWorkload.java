@@ -21,9 +21,7 @@ public final class OrdersWorkload implements Workload {
     private final OrdersApplication application;
     private final ApplicationProgram program;
     private final long keyCount;
-
-    /** The values that a stream time can have so far. A floor can give any task the timestamp of any input record. */
-    private final NavigableSet<Long> possibleTimesMs = new TreeSet<>();
+    private final InputTimestamps timestamps = new InputTimestamps();
 
     /** The last sale with each partition, offset and content. */
     private final Map<List<Object>, ConsumerRecord<byte[], byte[]>> sales = new HashMap<>();
@@ -81,9 +79,10 @@ public final class OrdersWorkload implements Workload {
 
     @Override
     public void observeInput(ConsumerRecord<byte[], byte[]> record) {
-        possibleTimesMs.add(record.timestamp());
         if (record.topic().equals(OrdersModel.SALES_TOPIC)) {
             sales.put(List.of(record.partition(), record.offset(), Result.describeRecord(record)), record);
+        } else {
+            timestamps.addRecord(record);
         }
     }
 
@@ -114,6 +113,6 @@ public final class OrdersWorkload implements Workload {
 
     @Override
     public TaskModel createModel(int partition) {
-        return new OrdersModel(application, partition, possibleTimesMs, () -> isLogDamaged);
+        return new OrdersModel(application, partition, timestamps, () -> isLogDamaged);
     }
 }

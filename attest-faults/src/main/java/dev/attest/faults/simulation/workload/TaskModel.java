@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation.workload;
 
 import dev.attest.api.CommittedState;
+import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one task must compute. Each method throws {@link AssertionError} on a difference. */
 public interface TaskModel {
+    /** Precedes {@link #applyCommit}, with the progress that the commit records. */
+    default void prepareCommit(InputProgress progress) {}
 
     /** Returns the number of records of a repartition stage that commits cover, and that have no result yet. */
     default int getBufferedCount() {

@@ -1,0 +1,39 @@
+package dev.attest.faults.simulation.workload;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** The timestamps of the committed source records of all tasks, from which every floor derives. */
+final class InputTimestamps {
+    private record RecordId(String topic, int partition, long offset) {
+        RecordId(ConsumerRecord<byte[], byte[]> record) {
+            this(record.topic(), record.partition(), record.offset());
+        }
+    }
+
+    private final Map<RecordId, Long> sequences = new HashMap<>();
+    private final Map<Long, Long> firstSequencesByTimestampMs = new HashMap<>();
+    private long maxTimestampMs;
+    private long sequence;
+
+    void addRecord(ConsumerRecord<byte[], byte[]> record) {
+        sequences.put(new RecordId(record), ++sequence);
+        firstSequencesByTimestampMs.putIfAbsent(record.timestamp(), sequence);
+        maxTimestampMs = Math.max(maxTimestampMs, record.timestamp());
+    }
+
+    long getMaxTimestampMs() {
+        return maxTimestampMs;
+    }
+
+    boolean containsTimestamp(long timestampMs) {
+        return firstSequencesByTimestampMs.containsKey(timestampMs);
+    }
+
+    /** Returns whether a record with {@code timestampMs} was committed before {@code record}. */
+    boolean precedesRecord(long timestampMs, ConsumerRecord<byte[], byte[]> record) {
+        return firstSequencesByTimestampMs.getOrDefault(timestampMs, Long.MAX_VALUE)
+                < sequences.getOrDefault(new RecordId(record), 0L);
+    }
+}
