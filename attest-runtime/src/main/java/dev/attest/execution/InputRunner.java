@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /** Passes one input's records to its processor. A group of records is deserialized and prefetched ahead of that. */
 final class InputRunner<K, V> {
     private static final Logger LOGGER = LoggerFactory.getLogger(InputRunner.class);
-    private static final int MAX_GROUP_RECORDS = 512;
+    static final int MAX_GROUP_RECORDS = 512;
     private static final int MAX_GROUP_BYTES = 128 * 1024;
 
     /** Stands for a record that is deserialized just before it is processed. */
@@ -55,6 +55,8 @@ final class InputRunner<K, V> {
 
     /** Starts small: in a new JVM, a full group of every task would delay the first results by 0.3 s. */
     private int maxGroupRecords = 16;
+
+    private int groupEndIndex = Integer.MAX_VALUE;
 
     InputRunner(
             Application.InputBinding<K, V> binding,
@@ -114,9 +116,17 @@ final class InputRunner<K, V> {
         prepared.clear();
     }
 
-    /** Makes the next group one record. */
-    void resetGroupSize() {
-        maxGroupRecords = 1;
+    /** Replaces the content of a buffered runner's queue. The next {@code recordCount} records will probably run in this order. */
+    void setRecords(FetchedRecords records, int firstIndex, int recordCount) {
+        prepared.clear();
+        queue.setRecords(records, firstIndex);
+        groupEndIndex = firstIndex + recordCount;
+    }
+
+    /** Returns whether the first record of the queue is deserialized, and is the one at {@code index} of {@code records}. */
+    @SuppressWarnings("ReferenceEquality") // The index refers to this instance.
+    boolean hasPreparedRecord(FetchedRecords records, int index) {
+        return !prepared.isEmpty() && queue.getRecords() == records && queue.getFirstIndex() == index;
     }
 
     InputQueue getQueue() {
@@ -225,7 +235,7 @@ final class InputRunner<K, V> {
         boolean canKeepRecords = Lookahead.createsIndependentObjects(binding.topic());
         boolean hasPrefetch = Lookahead.overridesPrefetch(current);
         FetchedRecords records = queue.getRecords();
-        int endIndex = Math.min(records.size(), queue.getFirstIndex() + maxGroupRecords);
+        int endIndex = Math.min(Math.min(records.size(), groupEndIndex), queue.getFirstIndex() + maxGroupRecords);
         maxGroupRecords = Math.min(MAX_GROUP_RECORDS, 2 * maxGroupRecords);
         Removal removal = scope.getFailurePolicy().getRemoval();
         long removedOffset = removal != null && removal.record().source().equals(topic)

@@ -108,9 +108,10 @@ final class StageInput {
     }
 
     private long spillOldest() {
-        WaitingRecords.Entry oldest = Objects.requireNonNull(memory.findOldest());
-        memory.removeEntry(oldest);
-        return spillRecord(oldest.key, oldest.batch, oldest.index);
+        WaitingRecords.Run oldest = Objects.requireNonNull(memory.findOldest());
+        long units = spillRecord(oldest.getHeadKey(), oldest.batch, oldest.getHeadIndex());
+        memory.removeHead(oldest);
+        return units;
     }
 
     private long spillFetched(StageKey key) {
@@ -127,8 +128,10 @@ final class StageInput {
     /** Returns {@link LogicalTime#MAX} if no record waits. */
     LogicalTime getFirstTime() {
         StageKey spilled = findSpilledFirstKey();
-        WaitingRecords.Entry first = memory.findFirst();
-        return spilled != null ? spilled.time() : first == null ? LogicalTime.MAX : first.key.time();
+        WaitingRecords.Run first = memory.findFirst();
+        return spilled != null
+                ? spilled.time()
+                : first == null ? LogicalTime.MAX : first.getHeadKey().time();
     }
 
     boolean isEmpty() {
@@ -139,12 +142,17 @@ final class StageInput {
     void presentFirst() {
         StageKey spilled = findSpilledFirstKey();
         if (spilled != null) {
-            runner.getQueue().setRecords(buffer.readRecord(spilled), 0);
-        } else {
-            WaitingRecords.Entry first = Objects.requireNonNull(memory.findFirst());
-            runner.getQueue().setRecords(first.batch, first.index);
+            runner.setRecords(buffer.readRecord(spilled), 0, 1);
+            return;
         }
-        runner.resetGroupSize();
+        WaitingRecords.Run first = Objects.requireNonNull(memory.findFirst());
+        if (!runner.hasPreparedRecord(first.batch, first.getHeadIndex())) {
+            runner.setRecords(
+                    first.batch,
+                    first.getHeadIndex(),
+                    memory.countLeadingRecords(
+                            isBufferAbandoned ? null : buffer.findFirstKey(), InputRunner.MAX_GROUP_RECORDS));
+        }
     }
 
     void removeFirst() {
@@ -152,9 +160,9 @@ final class StageInput {
         if (key != null) {
             buffer.removeRecord(key);
         } else {
-            WaitingRecords.Entry first = Objects.requireNonNull(memory.findFirst());
-            memory.removeEntry(first);
-            key = first.key;
+            WaitingRecords.Run first = Objects.requireNonNull(memory.findFirst());
+            key = first.getHeadKey();
+            memory.removeHead(first);
         }
         processedKey = processedKey.isBefore(key) ? key : processedKey;
         mergeTimes.purgeTimes(processedKey.time());
@@ -163,8 +171,8 @@ final class StageInput {
     /** Returns the lowest key if its record is in the buffer, and otherwise null. */
     private @Nullable StageKey findSpilledFirstKey() {
         StageKey key = isBufferAbandoned ? null : buffer.findFirstKey();
-        WaitingRecords.Entry first = memory.findFirst();
-        return key != null && first != null && first.key.isBefore(key) ? null : key;
+        WaitingRecords.Run first = memory.findFirst();
+        return key != null && first != null && first.getHeadKey().isBefore(key) ? null : key;
     }
 
     long getReadOffset() {
@@ -178,8 +186,8 @@ final class StageInput {
 
     /** Returns the position to commit. */
     InputPosition getPosition() {
-        WaitingRecords.Entry oldest = memory.findOldest();
-        return oldest == null ? queue.getPosition() : oldest.position;
+        WaitingRecords.Run oldest = memory.findOldest();
+        return oldest == null ? queue.getPosition() : oldest.getPosition();
     }
 
     EventTimeState.ReadRange getReadRange() {

@@ -3,7 +3,6 @@ package dev.attest.faults.eventtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.Topic;
-import dev.attest.store.io.ByteReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -55,7 +55,9 @@ final class RandomJobSimulation {
             trace.accept(job.toString());
             environment.recorder().addInvariant(event -> {
                 if (event instanceof Event.Committed committed) {
-                    trace.accept("  " + EventTimeState.findInProgress(committed.commit().header().progress()));
+                    trace.accept("  "
+                            + EventTimeState.findInProgress(
+                                    committed.commit().header().progress()));
                 }
             });
         }

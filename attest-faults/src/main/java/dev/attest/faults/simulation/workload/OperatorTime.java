@@ -95,7 +95,8 @@ final class OperatorTime {
                 () -> "the time of store " + storeName);
         committed
                 .sources()
-                .forEach((topic, source) -> minFloorsMs.merge(topic, source.floor().ms(), Math::max));
+                .forEach((topic, source) ->
+                        minFloorsMs.merge(topic, source.floor().ms(), Math::max));
     }
 
     private long getCommittedFloorMs(String topic) {

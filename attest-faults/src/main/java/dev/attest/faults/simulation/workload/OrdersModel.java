@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.faults.eventtime.CallTime;
-import dev.attest.store.InputProgress;
 import dev.attest.faults.simulation.workload.OrdersApplication.Order;
+import dev.attest.store.InputProgress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -71,7 +70,8 @@ final class OrdersModel implements TaskModel {
 
     private long processedSaleCount;
 
-    OrdersModel(OrdersApplication application, int partition, InputTimestamps timestamps, BooleanSupplier isLogDamaged) {
+    OrdersModel(
+            OrdersApplication application, int partition, InputTimestamps timestamps, BooleanSupplier isLogDamaged) {
         this.timestamps = timestamps;
         this.isLogDamaged = isLogDamaged;
         time = new OperatorTime(application.visits().name(), timestamps, isLogDamaged);
@@ -222,13 +222,16 @@ final class OrdersModel implements TaskModel {
         String[] fields = result.split("=|,| at |: ", -1);
         salesTimeMs = Math.max(salesTimeMs, Math.max(timeMs, Long.parseLong(fields[3])));
         TaskModel.checkEqual(
-                true, timestamps.containsTimestamp(timeMs), () -> "whether a record has the stream time of sale " + result);
+                true,
+                timestamps.containsTimestamp(timeMs),
+                () -> "whether a record has the stream time of sale " + result);
         TaskModel.checkEqual(salesTimeMs, timeMs, () -> "the stream time of sale " + result);
         TaskModel.checkEqual(
                 revenue.merge(fields[0], Long.parseLong(fields[2]), Long::sum),
                 Long.valueOf(fields[4]),
                 () -> "the revenue after sale " + result);
-        ProcessedSale sale = new ProcessedSale(result.substring(0, result.indexOf(':')) + ", time " + timeMs, processedSaleCount++);
+        ProcessedSale sale =
+                new ProcessedSale(result.substring(0, result.indexOf(':')) + ", time " + timeMs, processedSaleCount++);
         if (!isLogDamaged.getAsBoolean()) {
             TaskModel.checkEqual(null, uncoveredSales.put(offset, sale), () -> "the earlier call for offset " + offset);
         }
@@ -252,8 +255,7 @@ final class OrdersModel implements TaskModel {
                 continue;
             }
             sales.remove();
-            TaskModel.checkEqual(
-                    describeSale(sale), processed.content(), () -> "the sale at offset " + sale.offset());
+            TaskModel.checkEqual(describeSale(sale), processed.content(), () -> "the sale at offset " + sale.offset());
             TaskModel.checkEqual(
                     true,
                     !waitingSources.contains(source)
@@ -287,7 +289,8 @@ final class OrdersModel implements TaskModel {
         Visits previous = visits.get(customer);
         long visitCount = previous == null || previous.expiryMs() < streamTimeMs ? 1 : previous.count() + 1;
         visits.put(customer, new Visits(visitCount, streamTimeMs + periodMs));
-        expectedSales.add(order.product() + "=" + partition + "," + order.amount() + " at " + timestampMs + ", time " + streamTimeMs);
+        expectedSales.add(order.product() + "=" + partition + "," + order.amount() + " at " + timestampMs + ", time "
+                + streamTimeMs);
         return List.of(
                 isNew,
                 isOnTime,
