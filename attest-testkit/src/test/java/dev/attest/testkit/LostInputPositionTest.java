@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.Processors;
+import dev.attest.testkit.simulation.Route;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -25,18 +26,18 @@ class LostInputPositionTest {
         trimmed.deleteBefore(2);
         deployment.restartWorker(0, application);
 
-        // The trimmed partition is unavailable at first, so each acquisition commits other input before it finds the
-        // loss.
-        for (int round = 0; round < 20; round++) {
-            deployment.scheduler.runUntil(() -> deployment.countRunningTasks(0) == Deployment.TASK_COUNT, 5_000);
-            trimmed.beginOutage();
-            for (int step = 0; step < 20; step++) {
-                deployment.sendToAll("input", "", 3);
-                deployment.scheduler.runFor(100);
-            }
-            trimmed.endOutage();
-            deployment.scheduler.runUntil(() -> deployment.countRunningTasks(0) < Deployment.TASK_COUNT, 5_000);
+        var connection = deployment.getWorker(0).getLog().getConnection();
+        Route fetch = new Route(Route.Kind.FETCH, trimmed.getName());
+        for (int round = 0; round < 4; round++) {
+            // Each acquisition commits other input before it finds the loss.
+            connection.setRoutesDown(fetch::equals);
+            deployment.sendToAll("input", "", 3);
+            deployment.settle();
+            connection.setRoutesDown(route -> false);
+            deployment.scheduler.runUntil(() -> deployment.countRunningTasks(0) < Deployment.TASK_COUNT, 15_000);
         }
+        connection.setRoutesDown(fetch::equals);
+        deployment.settle();
 
         assertThat(deployment.readControl().getTask(0).halt().reason()).contains("trimmed-0");
     }
