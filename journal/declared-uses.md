@@ -30,7 +30,7 @@ Two additions follow from the same rule:
 
 Moving those lookups into the factories exposed a regression that the learning had hidden. An `UNTIMED` source that reads a table or shares a store is timed by its own timestamps, so an outlier that it discarded made all its successors join later rows. 0.3.0 had a [trial call](filtered-outlier.md) for this.
 
-A record that is over a second ahead of its partition's time is now first called at that time. If the call uses a store, a stage, stream time, a handover or the partition check, it is discarded and repeated at the record's timestamp. Unlike in 0.3.0, the condition depends only on the partition's records, and a plain output does not count, so a source can write its rejects to a topic. Without the threshold, two interleaved sources would call half their records twice. The price is a second call and a new processor for each record of a sparse input. Skipping the trial for the last fetched record was rejected: its successor can arrive between the fetch and the reading of the clock.
+A record that is over a second ahead of its partition's time is now first called at that time. If the call uses a store, a stage, stream time, a handover or the partition check, it is discarded and repeated at the record's timestamp. Unlike in 0.3.0, the condition depends only on the partition's records, and a plain output does not count, so a source can write its rejects to a topic. Without the threshold, two interleaved sources would call half their records twice. The floor that a source requests for an idle table stops before the next such record too; at first it covered the whole fetch, and so let the outlier advance every idle partition. The price is a second call, a new processor and at most one offset request for each record of a sparse input. Skipping the trial for the last fetched record was rejected: its successor can arrive between the fetch and the reading of the clock.
 
 ## Smaller findings
 

@@ -48,7 +48,7 @@ final class IdleFloors {
     /** Notes that the head of {@code source} waits for a floor. One floor then covers all its fetched records. */
     void awaitFloor(SourceCaller source) {
         if (awaitedTime.isBefore(source.getCallKey().time())) {
-            long fetchedTimeMs = source.getRunner().getChecks().findLatestFetchedTimeMs();
+            long fetchedTimeMs = source.findLatestFetchedTimeMs();
             awaitedTime = LogicalTime.max(source.getCallKey().time(), LogicalTime.fromTimestamp(fetchedTimeMs));
         }
     }

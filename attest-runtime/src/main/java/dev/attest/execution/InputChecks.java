@@ -114,13 +114,19 @@ final class InputChecks {
         return InputRecord.deserialize(record, BYTES, BYTES);
     }
 
-    /** Returns the largest timestamp among the fetched records that is valid without a wait, or 0. */
-    long findLatestFetchedTimeMs() {
-        long timeMs = 0;
+    /**
+     * Returns the largest of {@code startMs} and the fetched timestamps that are valid without a wait, up to the first one that
+     * leads its predecessors by more than {@code maxLeadMs}.
+     */
+    long findLatestFetchedTimeMs(long startMs, long maxLeadMs) {
+        long timeMs = startMs;
         long limitMs = queries.getBrokerTimeLowerBoundMs() + TaskTime.MAX_LEAD_MS;
         for (int index = queue.getFirstIndex(); index < queue.getRecords().size(); index++) {
             long timestampMs = queue.getRecords().getTimestamp(index);
             if (timestampMs > timeMs && timestampMs <= limitMs && !jumps.isDisputed(timestampMs)) {
+                if (timestampMs - timeMs > maxLeadMs) {
+                    break;
+                }
                 timeMs = timestampMs;
             }
         }

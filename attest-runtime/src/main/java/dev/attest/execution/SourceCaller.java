@@ -94,6 +94,13 @@ final class SourceCaller extends InputCaller {
         failedTrialOffset = queue.getFirstOffset();
     }
 
+    /** Returns a time that the fetched records will reach. It omits those from the next trial on, whose timestamp may not count. */
+    long findLatestFetchedTimeMs() {
+        return getRunner()
+                .getChecks()
+                .findLatestFetchedTimeMs(headTimestampMs, mayBeTried ? MIN_TRIAL_LEAD_MS : Long.MAX_VALUE);
+    }
+
     boolean isHandoverPending() {
         return !queue.hasReached(0);
     }

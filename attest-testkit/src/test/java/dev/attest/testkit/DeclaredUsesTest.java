@@ -179,6 +179,29 @@ class DeclaredUsesTest {
     }
 
     @Test
+    void rejectedOutlierDoesNotAdvanceAnIdleTable() {
+        TestDriver driver = new TestDriver(createBuilder()
+                .requireDeterminism(Duration.ofSeconds(1))
+                .addInput(ROWS, Processors.materialize(TABLE))
+                .addInput(INPUT, InputMode.UNTIMED, task -> record -> {
+                    if (!record.requireValue().equals("outlier")) {
+                        task.getOutput(STAGE)
+                                .emit("key", "" + task.getKeyValueStore(TABLE).get("key"));
+                    }
+                })
+                .uses(TABLE, STAGE)
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .build());
+        driver.send(INPUT, "key", "valid", 5_000);
+        driver.send(INPUT, "key", "outlier", 600_000);
+        assertThat(readValues(driver)).containsExactly("null");
+
+        driver.send(ROWS, "key", "row", 6_000);
+        driver.send(INPUT, "key", "valid", 7_000);
+        assertThat(readValues(driver)).containsExactly("row");
+    }
+
+    @Test
     void requiredDeterminismHaltsAtADelayedRecordUntilAVersionAcceptsIt() {
         Supplier<ApplicationBuilder> createVersion = () -> createBuilder()
                 .addInput(INPUT, Processors.forward(STAGE))
