@@ -19,8 +19,10 @@ import dev.attest.log.LogReader;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.program.Program;
 import dev.attest.protocol.Follower;
+import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FeatureLevel;
@@ -114,7 +116,8 @@ abstract class LocalCopyTestBase {
                 new TransferService(PeerNetwork.DISABLED, TransferSettings.DEFAULT, scheduler),
                 new SharedQueries(log, program.getTopics(), monitor, scheduler, settings),
                 partitionMonitor,
-                new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()));
+                new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()),
+                new SnapshotService(SnapshotSettings.DEFAULT));
     }
 
     /** The entry stays in its window, so a rebuild starts at the first commit. */

@@ -10,6 +10,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.SnapshotCatalog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -76,7 +77,8 @@ public final class ChainMonitor implements AutoCloseable {
                                     .findLeaderChanges(
                                             changelog.partition(),
                                             checkedEpoch,
-                                            last.header().rebuildStart().offset())));
+                                            SnapshotCatalog.findRetainedStart(last.header())
+                                                    .offset())));
         }
         if (round == null || !round.changes().poll()) {
             return;
@@ -94,7 +96,7 @@ public final class ChainMonitor implements AutoCloseable {
         } else if (offsetsAfterFinding.poll()) {
             // A truncation also explains a missing commit, and has a repair of its own.
             if (offsetsAfterFinding.getResult().start()
-                    <= round.last().header().rebuildStart().offset()) {
+                    <= SnapshotCatalog.findRetainedStart(round.last().header()).offset()) {
                 throw Objects.requireNonNull(finding);
             }
             close();
@@ -105,7 +107,11 @@ public final class ChainMonitor implements AutoCloseable {
         if (endOffset == null && !changes.offsets().isEmpty()) {
             changes.offsets().stream()
                     .map(offset -> Math.min(
-                            Math.max(offset, last.header().rebuildStart().offset()), last.offset()))
+                            Math.max(
+                                    offset,
+                                    SnapshotCatalog.findRetainedStart(last.header())
+                                            .offset()),
+                            last.offset()))
                     .distinct()
                     .forEach(uncheckedOffsets::add);
             endOffset = new Request<>(

@@ -9,6 +9,7 @@ import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.RebuildStart;
+import dev.attest.store.SnapshotCatalog;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the hash chain across the offset at which a changelog partition got a new leader. */
@@ -17,6 +18,7 @@ final class ElectionCheck implements AutoCloseable {
 
     private final Changelog changelog;
     private final CommitPoint last;
+    private final RebuildStart rebuildStart;
     private final long electionOffset;
     private final long endOffset;
     private @Nullable CommitReader reader;
@@ -28,6 +30,7 @@ final class ElectionCheck implements AutoCloseable {
     ElectionCheck(Changelog changelog, CommitPoint last, long electionOffset, long endOffset) {
         this.changelog = changelog;
         this.last = last;
+        rebuildStart = SnapshotCatalog.findRetainedStart(last.header());
         this.electionOffset = electionOffset;
         this.endOffset = endOffset;
         chain = new ChainCheck(changelog.partition(), null);
@@ -38,7 +41,7 @@ final class ElectionCheck implements AutoCloseable {
         if (last.offset() >= endOffset) {
             throw createLoss(ChainCheck.describe(last));
         }
-        RebuildStart rebuildStart = last.header().rebuildStart();
+
         long startOffset = Math.max(rebuildStart.offset(), electionOffset - span);
         if (reader == null) {
             reader = new CommitReader(changelog, startOffset);

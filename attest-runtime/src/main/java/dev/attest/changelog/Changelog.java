@@ -7,6 +7,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.SnapshotCatalog;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -28,16 +29,16 @@ public record Changelog(
         return new Request<>("list the offsets of " + partition, scheduling, () -> log.getOffsets(partition));
     }
 
-    /** Checks that the log start has not passed the commits that rebuild the state at {@code lastCommit}. */
+    /** Checks that the log start has not passed the commits that rebuild the state at {@code lastCommit}, from nothing or a snapshot. */
     public void checkLogStart(long logStart, @Nullable CommitHeader lastCommit) {
-        if (logStart > (lastCommit == null ? 0 : lastCommit.rebuildStart().offset())) {
+        long maxLogStart = lastCommit == null ? 0 : SnapshotCatalog.findMaxLogStart(lastCommit);
+        if (logStart > maxLogStart) {
             throw new LogDamageException(
                     new HaltCause.BrokenChain(),
                     partition + " starts at offset " + logStart
                             + (lastCommit == null
                                     ? " and has no commit"
-                                    : ", but a rebuild needs it from offset "
-                                            + lastCommit.rebuildStart().offset())
+                                    : ", but a rebuild needs it from offset " + maxLogStart)
                             + ": records were deleted");
         }
     }

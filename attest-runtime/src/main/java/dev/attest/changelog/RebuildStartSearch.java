@@ -7,6 +7,7 @@ import dev.attest.runtime.Request;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.SnapshotCatalog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,14 @@ public final class RebuildStartSearch implements AutoCloseable {
     /** Returns the log's offsets at the start of the search, after {@link #pollLastCommit} has returned true. */
     public OffsetRange getOffsets() {
         return offsets.getResult();
+    }
+
+    /** Returns the snapshots to start from if the log has lost the rebuild start, after {@link #pollLastCommit} has returned true. */
+    public @Nullable SnapshotCatalog findNeededSnapshots() {
+        CommitHeader last = getLastCommit();
+        return last != null && getOffsets().start() > last.rebuildStart().offset()
+                ? SnapshotCatalog.fromCommit(last)
+                : null;
     }
 
     /** Returns the whole record of {@link #getLastCommit}. */

@@ -6,6 +6,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.SnapshotCatalog;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,8 @@ public final class SupersessionCheck implements AutoCloseable {
             return Result.NOT_SUPERSEDED;
         }
         if (own.offset() < search.getOffsets().start()) {
-            return own.header().sequence() < last.rebuildStart().sequence()
+            return own.header().sequence()
+                                    < SnapshotCatalog.findRetainedStart(last).sequence()
                             && coversInput(last.progress(), own.header().progress())
                     ? Result.SUPERSEDED
                     : Result.NOT_SUPERSEDED;

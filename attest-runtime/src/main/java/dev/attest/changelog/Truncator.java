@@ -173,18 +173,21 @@ public final class Truncator {
         }
         if (monitor.hasPassed(checkTicket)) {
             long offset = permittedOffset;
-            var unused = log.deleteRecords(partition, offset).whenComplete((result, failure) -> {
-                if (failure != null) {
-                    LOGGER.warn(
-                            "Could not truncate {}; the next truncation covers it: {}",
-                            partition,
-                            failure.getMessage());
-                }
-            });
+            deleteRecords(log, partition, offset);
             requestedOffset = offset;
             dueOffset = dueOffset > offset ? dueOffset : 0;
             scanTicket = -1;
             checkTicket = -1;
         }
+    }
+
+    /** Requests the deletion once. */
+    public static void deleteRecords(Log log, TopicPartition partition, long offset) {
+        var unused = log.deleteRecords(partition, offset).whenComplete((result, failure) -> {
+            if (failure != null) {
+                LOGGER.warn(
+                        "Could not truncate {}; the next truncation covers it: {}", partition, failure.getMessage());
+            }
+        });
     }
 }

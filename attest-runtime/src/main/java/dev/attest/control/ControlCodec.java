@@ -17,6 +17,7 @@ import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlRecord.Proposal;
 import dev.attest.control.ControlRecord.RecordDecision;
+import dev.attest.control.ControlRecord.SnapshotRequest;
 import dev.attest.control.ControlRecord.TaskProducers;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
@@ -72,6 +73,7 @@ public final class ControlCodec {
     private static final int COMMIT_SUPPLEMENT = 50;
     private static final int TASK_PRODUCERS = 58;
     private static final int CONFIRMED_POSITION = 60;
+    private static final int SNAPSHOT_REQUEST = 64;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -92,6 +94,7 @@ public final class ControlCodec {
 
     private static final RecordCodec<ControlRecord.ConfirmedPosition> POSITION_CODEC =
             new RecordCodec<>(ControlRecord.ConfirmedPosition.class);
+    private static final RecordCodec<SnapshotRequest> SNAPSHOT_REQUEST_CODEC = new RecordCodec<>(SnapshotRequest.class);
 
     private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
 
@@ -126,6 +129,8 @@ public final class ControlCodec {
             key = "level/" + level.level().getNumber();
         } else if (record instanceof LevelHold) {
             key = "level-hold";
+        } else if (record instanceof SnapshotRequest) {
+            key = "snapshot-request";
         } else if (record instanceof CommitSupplement supplement) {
             key = "supplement/" + supplement.partition();
         } else if (record instanceof TaskProducers producers) {
@@ -204,6 +209,8 @@ public final class ControlCodec {
             writer.writeLong(LEVEL).writeLong(level.level().getNumber());
         } else if (record instanceof LevelHold) {
             writer.writeLong(LEVEL_HOLD);
+        } else if (record instanceof SnapshotRequest request) {
+            writer.writeLong(SNAPSHOT_REQUEST).writeBytes(SNAPSHOT_REQUEST_CODEC.encode(request));
         } else if (record instanceof TaskProducers producers) {
             writer.writeLong(TASK_PRODUCERS)
                     .writeLong(producers.partition())
@@ -314,6 +321,7 @@ public final class ControlCodec {
         if (type >= FIRST_OPTIONAL_TYPE
                 && type != BASELINE
                 && type != CONFIRMED_POSITION
+                && type != SNAPSHOT_REQUEST
                 && type != COMMIT_SUPPLEMENT
                 && type != TASK_PRODUCERS
                 && type != SHARED_OUTPUT
@@ -351,6 +359,7 @@ public final class ControlCodec {
                         readStores(reader));
             case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
             case LEVEL_HOLD -> new LevelHold();
+            case SNAPSHOT_REQUEST -> SNAPSHOT_REQUEST_CODEC.decode(reader.readBytes());
             case COMMIT_SUPPLEMENT ->
                 new CommitSupplement(
                         reader.readCount(),

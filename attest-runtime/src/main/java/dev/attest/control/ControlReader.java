@@ -266,6 +266,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public @Nullable Logged<ControlRecord.SnapshotRequest> findSnapshotRequest() {
+        return visible.findSnapshotRequest();
+    }
+
+    @Override
     public Roster getRoster() {
         return visible.getRoster();
     }

@@ -233,6 +233,13 @@ public sealed interface ControlRecord {
         }
     }
 
+    /**
+     * Asks every owner for a snapshot. The latest request counts.
+     *
+     * @param isDeep whether the owners read every object again that they reuse
+     */
+    record SnapshotRequest(boolean isDeep) implements ControlRecord {}
+
     /** A record of another release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}
 

@@ -53,6 +53,7 @@ public final class ControlState implements ControlView {
     private volatile @Nullable String readError;
     private volatile FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
     private volatile boolean isLevelHeld;
+    private volatile @Nullable Logged<ControlRecord.SnapshotRequest> snapshotRequest;
     private volatile @Nullable Agreement agreement;
     private volatile long position;
     private volatile int leaderEpoch;
@@ -207,6 +208,8 @@ public final class ControlState implements ControlView {
             candidateSets.put(update.epoch(), getCandidateSet(update.epoch()).withUpdate(update, logged.offset()));
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
+        } else if (record instanceof ControlRecord.SnapshotRequest request) {
+            snapshotRequest = isLive ? new Logged<>(request, logged.offset()) : null;
         } else if (record instanceof ControlRecord.CommitSupplement supplement) {
             supplements.compute(supplement.partition(), (partition, previous) -> isLive ? supplement : null);
         } else if (record instanceof ControlRecord.ConfirmedPosition confirmed) {
@@ -280,6 +283,11 @@ public final class ControlState implements ControlView {
     public List<Long> getProducerIds(int partition, UUID changelogId) {
         ControlRecord.TaskProducers producers = taskProducers.get(partition);
         return producers != null && producers.changelogId().equals(changelogId) ? producers.producerIds() : List.of();
+    }
+
+    @Override
+    public @Nullable Logged<ControlRecord.SnapshotRequest> findSnapshotRequest() {
+        return snapshotRequest;
     }
 
     @Override

@@ -79,6 +79,10 @@ public interface ControlView {
         return List.of();
     }
 
+    default @Nullable Logged<ControlRecord.SnapshotRequest> findSnapshotRequest() {
+        return null;
+    }
+
     /** A hint that the next records are needed at once; see {@link ControlNotifier}. */
     default void expediteReads() {}
 

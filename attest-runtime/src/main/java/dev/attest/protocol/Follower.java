@@ -15,6 +15,7 @@ import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.TaskStore;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Follower implements AutoCloseable {
     private @Nullable RebuildStartSearch search;
     private @Nullable Request<OffsetRange> offsetsAfterLoss;
     private @Nullable String suspectedDamage;
+    private @Nullable SnapshotCatalog neededSnapshots;
     private @Nullable PendingBarrier barrier;
     private @Nullable MigrationReader audit;
     private long retryAtMs = Long.MIN_VALUE;
@@ -145,6 +147,13 @@ public final class Follower implements AutoCloseable {
     private boolean trackDiskWait(boolean isReady) {
         diskWaitStartMs = isReady ? Long.MAX_VALUE : Math.min(diskWaitStartMs, host.getNowMs());
         return isReady;
+    }
+
+    /** Returns once the snapshots of which the copy must load one, because the changelog no longer has its rebuild start. */
+    public @Nullable SnapshotCatalog takeNeededSnapshots() {
+        SnapshotCatalog needed = neededSnapshots;
+        neededSnapshots = null;
+        return needed;
     }
 
     public boolean isAnchored() {
@@ -292,6 +301,12 @@ public final class Follower implements AutoCloseable {
             long previousPosition = search.getPosition();
             long offset = search.poll();
             progressCount += search.getPosition() == previousPosition ? 0 : 1;
+            if (offset >= 0 && (neededSnapshots = search.findNeededSnapshots()) != null) {
+                close();
+                retryAtMs = host.getNowMs() + RETRY_DELAY_MS;
+                host.scheduleStep(0);
+                return -1;
+            }
             if (offset >= 0) {
                 rebuildEnd = search.getLastCommit();
             }

@@ -57,10 +57,15 @@ public final class MigrationReader implements AutoCloseable {
 
     /** Starts or continues an attempt, and returns whether it has ended. Throws if the copy or the log is damaged. */
     public boolean advance() {
+        return advance(0);
+    }
+
+    /** Like {@link #advance()}, but starts no attempt that needs records below {@code logStart}. */
+    public boolean advance(long logStart) {
         if (attempt == null && host.getNowMs() >= nextCheckMs) {
             nextCheckMs = host.getNowMs() + checkIntervalMs;
             DigestMigration migration = starter.get();
-            if (migration != null) {
+            if (migration != null && migration.getStartOffset() >= logStart) {
                 attempt = new Attempt(
                         migration,
                         new CommitReader(changelog, migration.getStartOffset()),

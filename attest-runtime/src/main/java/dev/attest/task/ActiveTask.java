@@ -65,6 +65,7 @@ final class ActiveTask implements Participant {
     private final MigrationReader migration;
     private final ChainMonitor chainMonitor;
     private final TaskAudit audit;
+    private final TaskSnapshots snapshots;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
@@ -140,6 +141,7 @@ final class ActiveTask implements Participant {
         migration = MigrationReader.createForMigration(store, source, host);
         chainMonitor = new ChainMonitor(source, context.settings().logCheckIntervalMs());
         audit = state.getAudit();
+        snapshots = new TaskSnapshots(store, source, audit, context, host);
         maxPartBytes = context.monitor().getChangelog().maxRecordBytes();
         hasUnsealedRewind = last != null
                 && !progress.positions().equals(last.header().progress().positions());
@@ -206,6 +208,7 @@ final class ActiveTask implements Participant {
         if (repair.pollTruncation()) {
             chainMonitor.close();
             migration.close();
+            snapshots.abandonRead();
             enlistForRepair();
             return !repair.isAwaitingCheckpoint();
         }
@@ -232,8 +235,12 @@ final class ActiveTask implements Participant {
     }
 
     private void readChangelog() {
+        snapshots.advance(!chainMonitor.isReading() && !migration.isReading(), repair.getLogStart());
+        if (snapshots.isReading()) {
+            return;
+        }
         if (!chainMonitor.isReading()) {
-            migration.advance();
+            migration.advance(repair.getLogStart());
         }
         if (!migration.isReading()) {
             chainMonitor.advanceChecks(store.getLastCommit());
@@ -326,7 +333,9 @@ final class ActiveTask implements Participant {
     }
 
     private boolean needsCommit() {
-        return execution.hasStagedProgress() || watermarks.hasUnreportedProbe();
+        return execution.hasStagedProgress()
+                || watermarks.hasUnreportedProbe()
+                || snapshots.getCommitter().needsCommit();
     }
 
     private void enlistStagedWork() {
@@ -401,8 +410,8 @@ final class ActiveTask implements Participant {
                         claim.getSession().getId(),
                         claim.getClaimOffset(),
                         controlAttributes.saveAttributes(
-                                growth.saveAttributes(failures.saveSignatures(
-                                                state.addTimeline(staged.progress(), sealLevel)))
+                                growth.saveAttributes(failures.saveSignatures(state.addTimeline(
+                                                snapshots.getCommitter().saveCatalog(staged.progress()), sealLevel)))
                                         .withTopicIds(inputIds),
                                 sealLevel,
                                 claim.getClaimOffset()));
@@ -487,6 +496,7 @@ final class ActiveTask implements Participant {
                 state.applyCommit(record);
                 repair.onApplied(record.record());
                 growth.recordCommit(sealedBytes);
+                snapshots.recordCommit(sealedBytes);
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());
@@ -508,6 +518,7 @@ final class ActiveTask implements Participant {
     void close() {
         isAbandoned = true;
         repair.close();
+        snapshots.close();
         migration.close();
         chainMonitor.close();
         execution.close();

@@ -28,10 +28,12 @@ final class Blockers {
     private static final long RECENT_MS = 3_000;
 
     private final FailedRecords failures;
+    private final SnapshotCopySource snapshotSource;
     private long followerPosition;
     private long followerMovedMs;
 
-    Blockers(FailedRecords failures) {
+    Blockers(FailedRecords failures, SnapshotCopySource snapshotSource) {
+        this.snapshotSource = snapshotSource;
         this.failures = failures;
     }
 
@@ -56,7 +58,8 @@ final class Blockers {
             }
             return COMMIT.equals(blocker) ? describeCommit(host) : blocker;
         }
-        Stall blocker = findOwnershipBlocker(phase, host);
+        Stall snapshotWait = snapshotSource.findBlocker();
+        Stall blocker = snapshotWait != null ? snapshotWait : findOwnershipBlocker(phase, host);
         if (blocker != null
                 && (blocker.cause() == Cause.FENCE_PENDING || blocker.cause() == Cause.SUSPENDED)
                 && host.getCommitCycle().wasSessionEndedByQuota()) {

@@ -11,6 +11,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.Snapshot;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.TaskStore;
 import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
@@ -35,13 +36,17 @@ final class ChangelogRepair implements AutoCloseable {
     private @Nullable Request<OffsetRange> offsets;
     private @Nullable Snapshot snapshot;
     private long logStart;
+
+    /** The offset up to which snapshots permitted a truncation when {@link #logStart} was read. */
+    private long maxLogStart;
+
     private long nextCheckMs;
     private boolean isActive;
 
     ChangelogRepair(VerifiedState state, Changelog source, WorkerContext context, TaskHost host) {
         store = state.getStore();
         claim = state.getClaim();
-        logStart = state.getLogStart();
+        setLogStart(state.getLogStart());
         this.source = source;
         changelog = source.partition();
         this.context = context;
@@ -62,7 +67,7 @@ final class ChangelogRepair implements AutoCloseable {
             scheduleCheck();
         }
         if (offsets != null && offsets.poll()) {
-            logStart = offsets.getResult().start();
+            setLogStart(offsets.getResult().start());
             offsets = null;
         }
         if (!isActive && logStart > 0 && logStart > getFirstNeededOffset()) {
@@ -79,9 +84,22 @@ final class ChangelogRepair implements AutoCloseable {
         return isActive;
     }
 
+    private void setLogStart(long offset) {
+        CommitPoint last = store.getLastCommit();
+        logStart = offset;
+        maxLogStart = last == null ? 0 : SnapshotCatalog.findMaxLogStart(last.header());
+    }
+
+    /** Returns a recent start of the changelog. */
+    long getLogStart() {
+        return logStart;
+    }
+
     private long getFirstNeededOffset() {
         CommitPoint last = store.getLastCommit();
-        return last == null ? 0 : last.header().rebuildStart().offset();
+        return last == null
+                ? 0
+                : Math.max(maxLogStart, last.header().rebuildStart().offset());
     }
 
     /** Starts a snapshot although the changelog is intact, which moves the rebuild start to its end. */

@@ -15,6 +15,7 @@ import dev.attest.transfer.Transfer;
 import dev.attest.transfer.TransferException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class PeerCopySource {
     private final int partition;
     private final LocalCopy copy;
     private final WorkerContext context;
+    private final BooleanSupplier isChangelogTruncated;
     private Backoff offerBackoff = createBackoff();
     private @Nullable Attempt attempt;
     private @Nullable Transfer transfer;
@@ -59,7 +61,8 @@ final class PeerCopySource {
     private int failureCount;
     private boolean mayHaveReceivedFiles = true;
 
-    PeerCopySource(int partition, LocalCopy copy, WorkerContext context) {
+    PeerCopySource(int partition, LocalCopy copy, WorkerContext context, BooleanSupplier isChangelogTruncated) {
+        this.isChangelogTruncated = isChangelogTruncated;
         this.partition = partition;
         this.copy = copy;
         this.context = context;
@@ -120,8 +123,10 @@ final class PeerCopySource {
     }
 
     private void requestOffer(Follower follower, TaskHost host) {
+        long minBytes =
+                isChangelogTruncated.getAsBoolean() ? 0 : context.transfers().getMinBytes();
         long maxBytes = computeMaxBytes(follower, host);
-        List<WorkerId> sources = maxBytes > context.transfers().getMinBytes() ? listSources() : List.of();
+        List<WorkerId> sources = maxBytes > minBytes ? listSources() : List.of();
         if (sources.isEmpty()) {
             return;
         }
@@ -136,7 +141,8 @@ final class PeerCopySource {
         }
         WorkerId source = sources.get(attemptCount++ % sources.size());
         CheckpointClient client = new CheckpointClient(context.transfers(), source, partition, host.createId(), host);
-        attempt = new Attempt(client, client.pinCheckpoint(copy.getChangelogOffset(), maxBytes), host.getNowMs());
+        attempt = new Attempt(
+                client, client.pinCheckpoint(copy.getChangelogOffset(), minBytes, maxBytes), host.getNowMs());
     }
 
     /** Returns the size up to which the transfer of a checkpoint ends sooner than the replay. */

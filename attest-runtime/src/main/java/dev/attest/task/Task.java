@@ -22,6 +22,7 @@ import dev.attest.protocol.SessionClaim;
 import dev.attest.protocol.VerifiedState;
 import dev.attest.protocol.Verifier;
 import dev.attest.runtime.Backoff;
+import dev.attest.snapshot.SharingProof;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.StateReader;
@@ -59,6 +60,8 @@ public final class Task {
     private final WorkerContext context;
     private final LocalCopy copy;
     private final PeerCopySource peerSource;
+    private final SnapshotCopySource snapshotSource;
+    private final SharingProof sharingProof;
     private final CheckpointServer checkpointServer;
     private final TaskReporter reporter;
     private final FailedRecords failures;
@@ -84,7 +87,9 @@ public final class Task {
         this.context = context;
         changelogPartition = new TopicPartition(context.program().getTopics().getChangelog(), partition);
         copy = new LocalCopy(partition, context);
-        peerSource = new PeerCopySource(partition, copy, context);
+        snapshotSource = new SnapshotCopySource(partition, copy, context);
+        peerSource = new PeerCopySource(partition, copy, context, snapshotSource::isNeeded);
+        sharingProof = new SharingProof(context.snapshots(), context.settings().applicationId(), partition);
         checkpointServer = new CheckpointServer(context.transfers(), changelogPartition, context.log());
         haltedAudit = new HaltedTaskAudit(
                 context.log(),
@@ -94,7 +99,8 @@ public final class Task {
                 context.clock().getMonotonicMs());
         lateClaims = new LateClaims(context.ownership());
         failures = new FailedRecords(partition, context);
-        reporter = new TaskReporter(partition, copy, new Blockers(failures), context.listener(), onTransition);
+        reporter = new TaskReporter(
+                partition, copy, new Blockers(failures, snapshotSource), context.listener(), onTransition);
         phase = new Closed(new Retention(copy, false, context));
         context.transfers().getStandbyOffsets().registerCopy(partition, () -> firstNeededOffset);
     }
@@ -170,6 +176,7 @@ public final class Task {
     /** Closes the files at once. No further step follows. */
     public void close() {
         peerSource.cancelRestore();
+        snapshotSource.cancelLoad();
         copy.closeAfterError();
         reads.refuseAll(partition, PhaseName.CLOSED);
     }
@@ -229,7 +236,9 @@ public final class Task {
         }
         long commitOffset = copy.getChangelogOffset();
         long offset = commitOffset >= 0 ? commitOffset : following.follower().getPosition();
-        return Math.min(offset >= 0 ? offset : StandbyOffsets.NONE, peerSource.getCheckpointOffset());
+        return Math.min(
+                offset >= 0 ? offset : StandbyOffsets.NONE,
+                Math.min(peerSource.getCheckpointOffset(), snapshotSource.getCommitOffset()));
     }
 
     /** Returns whether other workers may copy this one's files. */
@@ -304,11 +313,12 @@ public final class Task {
         Follower follower = following.follower();
         long previousAppliedCount = follower.getAppliedCount();
         if (isOwner || copy.getRebuildReason() == null || context.diskSpace().hasRoomForStandby()) {
-            if (following instanceof Restoring && peerSource.advanceCopy(follower, isOwner, host)) {
+            if (following instanceof Restoring && receiveFiles(follower, isOwner, host)) {
                 return phase;
             }
             follower.advance();
         } else {
+            snapshotSource.cancelLoad();
             peerSource.finishRestore();
         }
         if (isOwner
@@ -344,6 +354,7 @@ public final class Task {
             }
         }
         if (following instanceof Standby standby) {
+            sharingProof.advance(copy.getLastCommit(), context.directory().getDirectoryId(), host);
             takeover.prepareIfDue(control, changelogPartition, context.log(), host.getNowMs());
             if (follower.getPosition() < 0) {
                 return new Restoring(follower);
@@ -358,6 +369,18 @@ public final class Task {
         return createStandby(follower, host);
     }
 
+    /** Returns false if {@code follower} should read the changelog now. */
+    private boolean receiveFiles(Follower follower, boolean isOwner, TaskHost host) {
+        if (!snapshotSource.isLoading() && peerSource.advanceCopy(follower, isOwner, host)) {
+            return true;
+        }
+        boolean isLoading = snapshotSource.advanceCopy(follower, host);
+        if (isLoading) {
+            reporter.markProgress();
+        }
+        return isLoading;
+    }
+
     private Standby createStandby(Follower follower, TaskHost host) {
         return new Standby(follower, !host.pollWarmUp(copy.open()));
     }
@@ -368,6 +391,9 @@ public final class Task {
             return leavePhase(null, host);
         }
         VerifiedState state = verifier.poll(agreement.listStoredStores());
+        if (snapshotSource.pollNeed(verifier.getFollower())) {
+            return leavePhase(null, host);
+        }
         if (isAdvancing(verifier)) {
             reporter.markProgress();
         } else {
@@ -507,6 +533,7 @@ public final class Task {
     /** Leaves the current phase, towards {@link Halted} if there is a {@code fault} and else towards {@link Closed}. */
     private Phase leavePhase(@Nullable Fault fault, TaskHost host) {
         peerSource.cancelRestore();
+        snapshotSource.cancelLoad();
         Suspension suspension;
         if (phase instanceof Running running) {
             suspension = new Suspension(running.task().getClaim(), running.task());

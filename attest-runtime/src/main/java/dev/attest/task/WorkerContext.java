@@ -9,6 +9,7 @@ import dev.attest.program.Program;
 import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectory;
 import dev.attest.transfer.TransferService;
 
@@ -27,4 +28,5 @@ public record WorkerContext(
         TransferService transfers,
         SharedQueries queries,
         PartitionMonitor partitionMonitor,
-        TruncationAudit truncationAudit) {}
+        TruncationAudit truncationAudit,
+        SnapshotService snapshots) {}

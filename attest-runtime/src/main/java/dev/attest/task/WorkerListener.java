@@ -20,6 +20,23 @@ public interface WorkerListener extends CommitListener {
     /** Called when the transfer of another worker's files has published them, or has failed. */
     default void onTransferEnd(int partition, boolean isPublished) {}
 
+    /** Called when a commit has named a new snapshot. */
+    default void onSnapshotTaken(int partition, long uploadedBytes) {}
+
+    /** Called when an owner could not take, check or delete a snapshot. It tries again. */
+    default void onSnapshotFailure(int partition) {}
+
+    /** Called when a copy has published the files of a snapshot, or has found none that it can load. */
+    default void onSnapshotLoad(int partition, boolean isPublished) {}
+
+    /**
+     * Called about once a second by an owner that has a snapshot store.
+     *
+     * @param ageMs of the latest snapshot, or -1 if there is none
+     * @param changelogBytes an estimate, before compression and replication
+     */
+    default void onSnapshotStatus(int partition, long ageMs, long changelogBytes) {}
+
     /** Called after a commit that has added {@code increase} to the totals of its task. */
     default void onRecordCounts(RecordCounts increase) {}
 

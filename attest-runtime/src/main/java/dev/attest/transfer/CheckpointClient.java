@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 public record CheckpointClient(
         TransferService service, WorkerId source, int partition, UUID transferId, Scheduling scheduling) {
     /** Returns an offer for a {@link Transfer}, or no bytes unless the source has a checkpoint within the limits. */
-    public CompletableFuture<byte[]> pinCheckpoint(long lastOffset, long maxBytes) {
-        return scheduling.watch(sendOnce(new TransferRequest.Pin(lastOffset, service.getMinBytes(), maxBytes)));
+    public CompletableFuture<byte[]> pinCheckpoint(long lastOffset, long minBytes, long maxBytes) {
+        return scheduling.watch(sendOnce(new TransferRequest.Pin(lastOffset, minBytes, maxBytes)));
     }
 
     /** If the request is lost, the pin expires. */

@@ -16,7 +16,7 @@ public final class CopyThrottle {
         overloadedPeriodCount = isOverloaded ? overloadedPeriodCount + 1 : 0;
     }
 
-    boolean isOverloaded() {
+    public boolean isOverloaded() {
         return overloadedPeriodCount > 0;
     }
 

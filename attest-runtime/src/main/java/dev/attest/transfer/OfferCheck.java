@@ -1,12 +1,10 @@
 package dev.attest.transfer;
 
-import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
-import dev.attest.changelog.CommitReader;
+import dev.attest.changelog.CommitLookup;
 import dev.attest.log.Cursor;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
-import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +19,7 @@ final class OfferCheck implements AutoCloseable {
     private final Cursor anchorCursor;
 
     /** Null until the anchor is found. A partition has one cursor at a time. */
-    private @Nullable CommitReader commitReader;
+    private @Nullable CommitLookup lookup;
 
     private boolean isClosed;
 
@@ -45,22 +43,14 @@ final class OfferCheck implements AutoCloseable {
     /** Returns the log's record of the offered commit once both checks have passed, or null. */
     @Nullable
     CommitRecord poll() {
-        if (commitReader == null) {
+        if (lookup == null) {
             if (!pollAnchor()) {
                 return null;
             }
             anchorCursor.close();
-            commitReader = new CommitReader(changelog, commit.offset());
-            commitReader.useSchemaOf(commit.header());
-            commitReader.expediteFetches();
+            lookup = new CommitLookup(changelog, commit);
         }
-        CommittedRecord logged = commitReader.poll();
-        if (logged == null) {
-            return null;
-        }
-        new ChainCheck(changelog.partition(), commit).accept(logged);
-        close();
-        return logged.record();
+        return lookup.poll();
     }
 
     private boolean pollAnchor() {
@@ -81,10 +71,10 @@ final class OfferCheck implements AutoCloseable {
             return;
         }
         isClosed = true;
-        if (commitReader == null) {
+        if (lookup == null) {
             anchorCursor.close();
         } else {
-            commitReader.close();
+            lookup.close();
         }
     }
 }

@@ -142,7 +142,8 @@ final class ControlLoop extends Loop {
                 new TransferService(environment.peers(), environment.transferSettings(), environment.clock()),
                 new SharedQueries(log, program.getTopics(), monitor, environment.clock(), settings),
                 partitionMonitor,
-                new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()));
+                new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()),
+                environment.snapshots());
         taskLoops = Stream.generate(
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())

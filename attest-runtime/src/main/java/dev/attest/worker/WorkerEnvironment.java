@@ -4,12 +4,14 @@ import dev.attest.control.FirstStartOptions;
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.TransferSettings;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectory;
 import dev.attest.task.WorkerListener;
 import java.util.random.RandomGenerator;
 
-/** Everything outside the runtime's state machines. The caller closes {@code log}, {@code directory} and {@code peers}. */
+/** Everything outside the runtime's state machines. The caller closes {@code log}, {@code directory}, {@code peers} and {@code snapshots}. */
 public record WorkerEnvironment(
         Log log,
         StateDirectory directory,
@@ -18,7 +20,30 @@ public record WorkerEnvironment(
         WorkerListener listener,
         PeerNetwork peers,
         TransferSettings transferSettings,
-        FirstStartOptions firstStart) {
+        FirstStartOptions firstStart,
+        SnapshotService snapshots) {
+    /** Describes a worker without a snapshot store. */
+    public WorkerEnvironment(
+            Log log,
+            StateDirectory directory,
+            Clock clock,
+            RandomGenerator.SplittableGenerator random,
+            WorkerListener listener,
+            PeerNetwork peers,
+            TransferSettings transferSettings,
+            FirstStartOptions firstStart) {
+        this(
+                log,
+                directory,
+                clock,
+                random,
+                listener,
+                peers,
+                transferSettings,
+                firstStart,
+                new SnapshotService(SnapshotSettings.DEFAULT));
+    }
+
     public WorkerEnvironment(
             Log log,
             StateDirectory directory,

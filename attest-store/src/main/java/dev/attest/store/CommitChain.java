@@ -24,12 +24,12 @@ public record CommitChain(
         return new RebuildStart(parent == null ? 1 : parent.sequence() + 1, nextOffset);
     }
 
-    /** Returns the next commit, which sets the input progress and changes no store. */
+    /** Returns the next commit, which sets the input progress and changes neither a store nor the snapshots. */
     public CommitRecord createProgressCommit(InputProgress progress) {
         return new CommitEncoder()
                 .encode(
                         this,
-                        progress,
+                        SnapshotCatalog.inheritCatalog(progress, parent),
                         parent == null ? getNextPosition() : parent.rebuildStart(),
                         0,
                         parent == null ? CommitHeader.NO_DIGEST : parent.getStateDigest(),

@@ -52,6 +52,11 @@ public final class Campaign implements Callable<Integer> {
             description = "Run random event-time jobs, and compare them with their sequential specification.")
     private boolean runsRandomJobs;
 
+    @Option(
+            names = "--snapshots",
+            description = "Keep snapshots in a store with faults, and end with the loss of every disk.")
+    private boolean keepsSnapshots;
+
     @Option(names = "--seeds", description = "Stop after this many seeds.")
     private long seedCount = Long.MAX_VALUE;
 
@@ -115,6 +120,9 @@ public final class Campaign implements Callable<Integer> {
     }
 
     private Coverage runSimulation(long currentSeed, @Nullable Consumer<String> trace) {
+        if (keepsSnapshots) {
+            return new SnapshotSimulation(currentSeed, trace).run();
+        }
         return runsRandomJobs
                 ? new RandomJobSimulation(currentSeed, trace).run()
                 : new Simulation(currentSeed, createDamageSource(), trace).run();

@@ -11,7 +11,17 @@ import org.apache.kafka.common.TopicPartition;
 
 /** What all parts of one simulation share. */
 record Environment(
-        Scheduler scheduler, Scenario scenario, SimulatedCluster cluster, Workload workload, Recorder recorder) {
+        Scheduler scheduler,
+        Scenario scenario,
+        SimulatedCluster cluster,
+        Workload workload,
+        Recorder recorder,
+        SimulatedBucket bucket) {
+    Environment(
+            Scheduler scheduler, Scenario scenario, SimulatedCluster cluster, Workload workload, Recorder recorder) {
+        this(scheduler, scenario, cluster, workload, recorder, new SimulatedBucket());
+    }
+
     Topics getTopics() {
         return workload.getProgram().getTopics();
     }

@@ -146,6 +146,22 @@ final class ProcessObserver implements WorkerListener {
     }
 
     @Override
+    public void onSnapshotTaken(int partition, long uploadedBytes) {
+        environment.recorder().note("snapshot: taken", getCopy(partition).toString());
+        trigger.run();
+    }
+
+    @Override
+    public void onSnapshotLoad(int partition, boolean isPublished) {
+        environment
+                .recorder()
+                .note(
+                        isPublished ? "snapshot: loaded" : "snapshot: not loaded",
+                        getCopy(partition).toString());
+        trigger.run();
+    }
+
+    @Override
     public void onSessionEnd(UUID sessionId, String reason) {
         environment.recorder().note("session ended", workerName + ": " + reason);
     }

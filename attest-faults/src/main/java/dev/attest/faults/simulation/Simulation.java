@@ -225,6 +225,10 @@ public final class Simulation {
         });
     }
 
+    void startInput() {
+        producer.start(scenario.maxInputGapMs());
+    }
+
     void runFaults(List<Fault> enabled, long durationMs) {
         startFaults(enabled);
         runFor(durationMs);

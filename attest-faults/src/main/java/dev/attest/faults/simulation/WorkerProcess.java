@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.control.FirstStartOptions;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.FetchedRecords;
 import dev.attest.faults.simulation.history.StateDisk;
@@ -7,6 +8,7 @@ import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreException;
@@ -76,7 +78,7 @@ final class WorkerProcess {
                     return SimulatedThread.IDLE;
                 }));
         peers.setMaxLatencyMs(environment.scenario().maxLatencyMs());
-        jobThread = addThread(environment.scenario().maxJobDelayMs(), this::runJob);
+        jobThread = addThread(environment.scenario().maxJobDelayMs(), () -> runJob(jobs));
         addThread(
                         environment.scenario().maxThreadDelayMs(),
                         () -> worker == null ? startWorker(settings) : SimulatedThread.IDLE)
@@ -262,7 +264,9 @@ final class WorkerProcess {
                         random,
                         observer,
                         responseFilter.decorateNetwork(peers),
-                        transferSettings));
+                        transferSettings,
+                        FirstStartOptions.DEFAULT,
+                        createSnapshotService()));
         worker = started;
         // The supervisor replaces a worker that asks for it.
         var unused = started.getRestartRequest()
@@ -288,18 +292,31 @@ final class WorkerProcess {
         return SimulatedThread.IDLE;
     }
 
+    /** A run without snapshots has no thread for them, which a fault could pause. */
+    private SnapshotService createSnapshotService() {
+        if (!environment.bucket().isEnabled()) {
+            return environment.bucket().createService(this, Runnable::run);
+        }
+        List<Runnable> steps = new ArrayList<>();
+        SimulatedThread thread = addThread(environment.scenario().maxJobDelayMs() / 4, () -> runJob(steps));
+        return environment.bucket().createService(this, step -> {
+            steps.add(step);
+            thread.wake();
+        });
+    }
+
     private void addJob(Runnable job) {
         jobs.add(job);
         jobThread.wake();
     }
 
     /** Runs one of the oldest jobs, which a pool of several threads can finish in any order. */
-    private long runJob() {
-        if (!jobs.isEmpty()) {
-            jobs.remove(environment.scheduler().getRandom().nextInt(Math.min(jobs.size(), JOB_THREAD_COUNT)))
+    private long runJob(List<Runnable> queue) {
+        if (!queue.isEmpty()) {
+            queue.remove(environment.scheduler().getRandom().nextInt(Math.min(queue.size(), JOB_THREAD_COUNT)))
                     .run();
         }
-        return jobs.isEmpty() ? SimulatedThread.IDLE : 0;
+        return queue.isEmpty() ? SimulatedThread.IDLE : 0;
     }
 
     private void exit(Worker stopped) {
@@ -309,7 +326,7 @@ final class WorkerProcess {
         stopped.closeStores();
         Objects.requireNonNull(directory).close();
         while (!jobs.isEmpty()) {
-            runJob();
+            runJob(jobs);
         }
         if (!fileSystem.listOpenFiles().isEmpty()) {
             environment

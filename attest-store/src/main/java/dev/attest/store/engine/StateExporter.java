@@ -8,6 +8,7 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.RebuildStart;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.commit.CommitEncoder;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
@@ -55,7 +56,8 @@ final class StateExporter {
         this.chain =
                 new CommitChain(chain.parent(), chain.nextOffset(), chain.sessionId(), chain.claimOffset(), version);
         this.mode = mode;
-        this.progress = progress;
+        // A replaced state does not descend from the snapshots.
+        this.progress = mode == Mode.REPLACEMENT ? SnapshotCatalog.inheritCatalog(progress, null) : progress;
         this.targetBytes = targetBytes;
         rebuildStart = chain.getNextPosition();
         remainingStores = new ArrayDeque<>(state.getStores());

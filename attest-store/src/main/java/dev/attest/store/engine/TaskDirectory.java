@@ -76,6 +76,10 @@ final class TaskDirectory {
         }
     }
 
+    FileSystem getFileSystem() {
+        return fileSystem;
+    }
+
     BlockFile openFile(FileReference reference) {
         return BlockFile.open(fileSystem, path, reference);
     }

@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.DigestMigration;
@@ -36,6 +37,11 @@ public final class TaskInspector {
     public TaskInspector(FileSystem fileSystem, Path applicationDirectory) {
         this.fileSystem = fileSystem;
         this.applicationDirectory = applicationDirectory.toAbsolutePath();
+    }
+
+    /** Returns the commit that the encoded {@code manifest} names, or throws {@link CorruptionException}. */
+    public static CommitPoint readCommit(byte[] manifest) {
+        return Manifest.decode(manifest).getCommit();
     }
 
     /** Returns the partitions that have a manifest, in ascending order. */

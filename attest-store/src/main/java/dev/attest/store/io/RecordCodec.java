@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * Encodes a Java record, whose declaration is the schema: its length, and then its components in order. A reader skips
- * components that a later release has appended. Integers are zigzag varints, an enum constant is its name, and a string, a
+ * components that a later release has appended. Integers are zigzag varints, an enum constant is its name, and a string, a byte array, a
  * {@link List}, a {@link SortedMap} or an {@link Optional} follows its size. A value of a sealed type follows the simple
  * name of its record. No component may be null.
  */
@@ -42,6 +42,8 @@ public final class RecordCodec<T extends Record> {
                     input -> input.readVarIntAtMost(1) == 1),
             String.class,
             new Codec((output, value) -> output.writeString((String) value), ByteReader::readString),
+            byte[].class,
+            new Codec((output, value) -> output.writeSizedBytes((byte[]) value), ByteReader::readSizedBytes),
             UUID.class,
             new Codec((output, value) -> output.writeUuid((UUID) value), ByteReader::readUuid));
 

@@ -51,6 +51,11 @@ public final class TaggedFields {
         return new TaggedFields(values);
     }
 
+    public TaggedFields withoutField(Tag tag) {
+        SortedMap<Integer, byte[]> values = new TreeMap<>(valuesByCode);
+        return values.remove(tag.encode()) == null ? this : new TaggedFields(values);
+    }
+
     /** Returns a reader over the value of {@code tag}, or null if the record has no such field. */
     public @Nullable ByteReader findField(Tag tag) {
         byte[] value = valuesByCode.get(tag.encode());

@@ -18,6 +18,7 @@ import dev.attest.store.table.WindowedSetTable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One windowed set of a task: the runs, the memtables above them, and the buffer above those. */
@@ -445,8 +446,17 @@ final class SetTable implements WindowedSetTable {
 
     @Override
     public void verifyContent() {
+        verifyNewContent(file -> true);
+    }
+
+    @Override
+    public void verifyNewContent(Predicate<BlockFile> isNew) {
         verifyRunDigestSummaries();
-        runs.getRuns().forEach(run -> RunAudit.verifyRun(run, hasher, runs.getCombinedFilter()));
+        CombinedFilter filter = runs.getCombinedFilter();
+        boolean isFilterNew = filter != null && isNew.test(filter.getFile());
+        runs.getRuns().stream()
+                .filter(run -> isFilterNew || isNew.test(run.getFile()))
+                .forEach(run -> RunAudit.verifyRun(run, hasher, filter));
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,13 @@ public interface Table {
 
     /** Reads all entries of the files of complete state, and throws {@link CorruptionException} unless the digests match. */
     void verifyContent();
+
+    /** Like {@link #verifyContent}, but can skip what that has found in the files that are not new. */
+    default void verifyNewContent(Predicate<BlockFile> isNew) {
+        if (getFiles().stream().anyMatch(isNew)) {
+            verifyContent();
+        }
+    }
 
     /** Starts to encode the committed entries. They are migrated to {@code version}, unless it is null. */
     SectionCursor openExport(int targetBytes, @Nullable FormatVersion version);

@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation.invariant;
 
 import dev.attest.faults.simulation.history.Event;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,8 +28,10 @@ public final class ChangelogSufficesForRebuild implements Invariant {
             long logStart = cluster.getPartition(new TopicPartition(changelogTopic, committed.partition()))
                     .getOffsets()
                     .start();
+            // SnapshotsKeepNeededData bounds the log start of such a task.
+            boolean hasSnapshots = SnapshotCatalog.fromCommit(committed.commit().header()) != null;
             Invariant.require(
-                    logStart <= previous && previous <= offset,
+                    (logStart <= previous || hasSnapshots) && previous <= offset,
                     () -> "the log starts at offset " + logStart + ", and the previous rebuild start is " + previous);
             rebuildOffsets.put(committed.partition(), offset);
         }

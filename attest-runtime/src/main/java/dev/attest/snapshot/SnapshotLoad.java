@@ -1,0 +1,208 @@
+package dev.attest.snapshot;
+
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.CommitLookup;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.log.LogException;
+import dev.attest.runtime.Scheduling;
+import dev.attest.store.CheckpointReceiver;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.SnapshotCatalog;
+import dev.attest.store.SnapshotCatalog.Entry;
+import dev.attest.store.StoreException;
+import dev.attest.store.TransferProgress;
+import dev.attest.store.engine.TaskInspector;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the latest snapshot of a catalog that can be proved against the changelog. The commit's hash of the manifest takes the
+ * place of a transfer's anchor, and the receiver verifies the files as it does a peer's.
+ */
+public final class SnapshotLoad implements AutoCloseable {
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final long LOOKUP_TIMEOUT_MS = 30_000;
+
+    /** The files of the task. */
+    public interface Target {
+        /** Is called once the store lists a whole snapshot and the log has its commit. Returns null to be called again. */
+        @Nullable
+        CheckpointReceiver pollReceiver(byte[] checkpoint);
+
+        /** Deletes the files that have failed their verification. */
+        void deleteReceivedFiles();
+    }
+
+    private record Candidate(URI uri, Entry entry) {}
+
+    private record Located(TaskObjects objects, SnapshotManifest manifest) {}
+
+    private final SnapshotService service;
+    private final String applicationId;
+    private final SnapshotCatalog catalog;
+    private final Changelog changelog;
+    private final Scheduling scheduling;
+    private final Target target;
+    private final Deque<Candidate> candidates = new ArrayDeque<>();
+    private final List<String> failures = new ArrayList<>();
+    private Job job;
+    private @Nullable CompletableFuture<Located> search;
+    private @Nullable CommitLookup lookup;
+    private @Nullable CommitRecord logged;
+    private @Nullable CheckpointReceiver receiver;
+    private @Nullable SnapshotDownload download;
+    private long lookupDeadlineMs;
+    private boolean hasPermit;
+
+    /** It tries the configured store before the recorded one, so that a store can be moved, or mounted elsewhere. */
+    public SnapshotLoad(
+            SnapshotService service,
+            String applicationId,
+            SnapshotCatalog catalog,
+            Changelog changelog,
+            Target target) {
+        this.service = service;
+        this.applicationId = applicationId;
+        this.catalog = catalog;
+        this.changelog = changelog;
+        this.target = target;
+        scheduling = changelog.scheduling();
+        job = service.createJob();
+        for (Entry entry : catalog.snapshots()) {
+            Stream.concat(
+                            Stream.of(URI.create(catalog.location().uri())),
+                            Stream.ofNullable(service.getSettings().store()))
+                    .distinct()
+                    .forEach(uri -> candidates.addFirst(new Candidate(uri, entry)));
+        }
+    }
+
+    /** Returns whether a snapshot is published. Throws {@link SnapshotLoadException} once all have failed. */
+    public boolean poll() {
+        while (!candidates.isEmpty()) {
+            try {
+                return pollCandidate(candidates.getFirst());
+            } catch (CompletionException | StoreException | LogException | LogDamageException e) {
+                discardCandidate(e instanceof CompletionException ? Objects.requireNonNull(e.getCause()) : e);
+            }
+        }
+        throw new SnapshotLoadException("task " + changelog.partition().partition()
+                + " needs a snapshot, since its changelog is truncated. " + String.join("; ", failures));
+    }
+
+    private boolean pollCandidate(Candidate candidate) {
+        if (search == null) {
+            search = scheduling.watch(job.runStep(() -> {
+                TaskObjects objects = service.openTask(
+                        candidate.uri(),
+                        applicationId,
+                        catalog.location().changelogId(),
+                        changelog.partition().partition());
+                SnapshotManifest manifest = objects.readManifest(candidate.entry());
+                objects.requireFiles(manifest, objects.listObjects());
+                return new Located(objects, manifest);
+            }));
+        }
+        if (!search.isDone() || !pollLookup(search.join().manifest())) {
+            return false;
+        }
+        if (receiver == null) {
+            scheduling.scheduleStep(POLL_INTERVAL_MS);
+            hasPermit = hasPermit || service.downloadPermits.tryAcquire();
+            receiver = hasPermit ? target.pollReceiver(search.join().manifest().checkpoint()) : null;
+            if (receiver == null) {
+                return false;
+            }
+            download =
+                    new SnapshotDownload(search.join().objects(), search.join().manifest(), receiver, job);
+        }
+        if (download != null) {
+            if (!download.poll(scheduling)) {
+                return false;
+            }
+            download = null;
+            releasePermit();
+            receiver.verifyAndPublish(Objects.requireNonNull(logged));
+        }
+        scheduling.scheduleStep(POLL_INTERVAL_MS);
+        return receiver.pollIdle();
+    }
+
+    private boolean pollLookup(SnapshotManifest manifest) {
+        if (lookup == null) {
+            lookup = new CommitLookup(changelog, TaskInspector.readCommit(manifest.checkpoint()));
+            lookupDeadlineMs = scheduling.getNowMs() + LOOKUP_TIMEOUT_MS;
+        }
+        if (logged == null && (logged = lookup.poll()) == null && scheduling.hasReached(lookupDeadlineMs)) {
+            throw new LogException(
+                    "the changelog has not returned its commit within " + LOOKUP_TIMEOUT_MS + " ms", null);
+        }
+        return logged != null;
+    }
+
+    private void discardCandidate(Throwable failure) {
+        Candidate candidate = candidates.removeFirst();
+        failures.add("Snapshot " + candidate.entry().number() + " in " + candidate.uri() + ": "
+                + Job.describeFailure(failure));
+        Located located = receiver == null || search == null ? null : search.join();
+        close();
+        job = service.createJob();
+        if (located != null && failure instanceof StoreException) {
+            target.deleteReceivedFiles();
+        }
+        if (located != null && failure instanceof CorruptionException) {
+            var unused = service.createJob()
+                    .runSteps(
+                            List.of(candidate.entry()),
+                            entry -> located.objects().writeEntry(ObjectKind.SUSPECTED, entry));
+        }
+    }
+
+    /** Returns whether the target's receiver is open. */
+    public boolean isReceiving() {
+        return receiver != null;
+    }
+
+    public @Nullable TransferProgress getProgress() {
+        return receiver == null ? null : receiver.getProgress();
+    }
+
+    /** Returns the offset of the commit that is being received, or {@link Long#MAX_VALUE}. */
+    public long getCommitOffset() {
+        return receiver == null ? Long.MAX_VALUE : receiver.getCommit().offset();
+    }
+
+    private void releasePermit() {
+        if (hasPermit) {
+            hasPermit = false;
+            service.downloadPermits.release();
+        }
+    }
+
+    /** Complete files stay for the next load. */
+    @Override
+    public void close() {
+        job.cancel();
+        releasePermit();
+        if (lookup != null) {
+            lookup.close();
+        }
+        if (receiver != null) {
+            receiver.close();
+        }
+        search = null;
+        lookup = null;
+        logged = null;
+        receiver = null;
+        download = null;
+    }
+}

@@ -1,0 +1,380 @@
+package dev.attest.snapshot;
+
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.CommitLookup;
+import dev.attest.changelog.LogDamageException;
+import dev.attest.control.ControlRecord.SnapshotRequest;
+import dev.attest.control.Logged;
+import dev.attest.log.LogException;
+import dev.attest.objectstore.ObjectStores;
+import dev.attest.runtime.Backoff;
+import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.SnapshotSettings;
+import dev.attest.snapshot.SnapshotManifest.StoredFile;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.CorruptionException;
+import dev.attest.store.PinnedCheckpoint;
+import dev.attest.store.SnapshotCatalog;
+import dev.attest.store.SnapshotCatalog.Entry;
+import dev.attest.store.SnapshotCatalog.Location;
+import dev.attest.store.SnapshotCatalog.Response;
+import dev.attest.store.TaskStore;
+import dev.attest.store.io.FileReference;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The snapshots of one owner of a task. It takes one when it is due, and checks them in between. Every call to the store runs in
+ * the background, and a failure only starts a backoff.
+ */
+public final class SnapshotWriter implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final int CHECKS_PER_INTERVAL = 4;
+    private static final long MAX_CHECK_INTERVAL_MS = 600_000;
+    private static final long LOOKUP_TIMEOUT_MS = 30_000;
+    private static final int FAILURES_PER_REQUEST = 4;
+
+    private enum Step {
+        IDLE,
+        /** Waits for a commit of its own, which follows every confirmed one and has all that proves a checkpoint. */
+        CHECKPOINT,
+        LOOKUP,
+        UPLOAD,
+        AUDIT,
+        /** Waits for the commit that names the snapshot. */
+        COMMIT,
+        CHECK,
+        CONFIRM,
+        DELETE
+    }
+
+    private final SnapshotHost host;
+    private final SnapshotService service;
+    private final SnapshotSettings settings;
+    private final TaskStore store;
+    private final Changelog changelog;
+    private final Scheduling scheduling;
+    private final Location location;
+    private final TaskObjects objects;
+    private final CatalogCommitter committer;
+    private final Job job;
+    private final Backoff backoff = new Backoff(1_000, 60_000);
+    private final Map<FileReference, StoredFile> unnamedFiles = new ConcurrentHashMap<>();
+    private Step step = Step.IDLE;
+    private @Nullable Runnable continuation;
+    private @Nullable CompletableFuture<?> awaited;
+    private @Nullable PinnedCheckpoint checkpoint;
+    private @Nullable CommitLookup lookup;
+    private SnapshotUpload.@Nullable Result uploaded;
+
+    /** The request that the current snapshot, or the last one until it is confirmed, serves. */
+    private @Nullable Logged<SnapshotRequest> request;
+
+    private long minSequence;
+    private long commitOffset;
+    private long timeMs;
+    private long lookupDeadlineMs;
+    private long nextStartMs = Long.MIN_VALUE;
+    private long nextCheckMs;
+    private boolean isDamaged;
+    private int failureCount;
+
+    /** {@code service} has a store. */
+    public SnapshotWriter(
+            SnapshotHost host,
+            SnapshotService service,
+            TaskStore store,
+            Changelog changelog,
+            CatalogCommitter committer) {
+        this.host = host;
+        this.service = service;
+        this.store = store;
+        this.changelog = changelog;
+        this.committer = committer;
+        settings = service.getSettings();
+        scheduling = changelog.scheduling();
+        URI uri = Objects.requireNonNull(settings.store());
+        location = new Location(
+                uri.toString(),
+                committer.getChangelogId(),
+                settings.isDirectoryShared() || !ObjectStores.isDirectory(uri));
+        objects = service.openTask(uri, host.getApplicationId(), location.changelogId(), getPartition());
+        job = service.createJob();
+        // The first commits after a takeover come first.
+        nextCheckMs = scheduling.getNowMs() + getCheckIntervalMs() / CHECKS_PER_INTERVAL;
+    }
+
+    private int getPartition() {
+        return changelog.partition().partition();
+    }
+
+    private long getCheckIntervalMs() {
+        return Math.min(MAX_CHECK_INTERVAL_MS, settings.intervalMs() / CHECKS_PER_INTERVAL);
+    }
+
+    /** Returns whether the writer uses the reader's only cursor on the partition. */
+    public boolean isReading() {
+        return lookup != null;
+    }
+
+    /** Frees that cursor, and starts the snapshot again later. */
+    public void abandonRead() {
+        if (lookup != null) {
+            releaseCheckpoint();
+            request = null;
+            step = Step.IDLE;
+        }
+    }
+
+    /**
+     * Does a bounded amount of work. The task has a commit.
+     *
+     * @throws CorruptionException if the local files contradict their commit
+     */
+    public void advance(boolean isCursorFree) {
+        if (awaited != null) {
+            if (awaited.isDone()) {
+                finishStep(awaited);
+            }
+        } else if (step == Step.IDLE) {
+            startDueWork();
+        } else {
+            pollStep(isCursorFree);
+            scheduling.scheduleStep(POLL_INTERVAL_MS);
+        }
+    }
+
+    private void startDueWork() {
+        if (scheduling.getNowMs() < nextStartMs || !committer.isCommitted()) {
+            return;
+        }
+        nextStartMs = scheduling.getNowMs() + POLL_INTERVAL_MS;
+        Logged<SnapshotRequest> latestRequest = host.findRequest();
+        boolean isRequested = latestRequest != null
+                && latestRequest.offset() != getCatalog().response().requestOffset();
+        if (isDamaged || isScheduled() || (isRequested && request == null)) {
+            request = isRequested ? latestRequest : null;
+            timeMs = host.getEpochMs();
+            minSequence = 0;
+            committer.commitCatalog(getCatalog());
+            step = Step.CHECKPOINT;
+            scheduling.scheduleStep(0);
+        } else if (scheduling.getNowMs() >= nextCheckMs) {
+            startCheck();
+        }
+    }
+
+    /** The first commit of a snapshot shows the tools that a worker has a store. */
+    private SnapshotCatalog getCatalog() {
+        return Objects.requireNonNullElseGet(
+                committer.getCatalog(), () -> new SnapshotCatalog(location, List.of(), Response.NONE));
+    }
+
+    /** The tasks take their snapshots one after another, each at its own phase of the interval. */
+    private boolean isScheduled() {
+        Entry latest = getCatalog().findLatest();
+        if (latest == null || !getCatalog().location().equals(location)) {
+            return true;
+        }
+        long intervalMs = settings.intervalMs();
+        long phaseMs = intervalMs / host.getTaskCount() * getPartition();
+        long elapsedCount = Math.floorDiv(host.getEpochMs() - phaseMs, intervalMs)
+                - Math.floorDiv(latest.timeMs() - phaseMs, intervalMs);
+        // A clock that was far ahead must not stop the schedule.
+        return elapsedCount > 0 || elapsedCount < -1;
+    }
+
+    private void pollStep(boolean isCursorFree) {
+        if (step == Step.CHECKPOINT && isCursorFree && pollCheckpoint()) {
+            step = Step.LOOKUP;
+        }
+        if (step == Step.LOOKUP) {
+            pollLookup();
+        } else if (step == Step.AUDIT && host.pollAudit(commitOffset)) {
+            unnamedFiles.clear();
+            committer.commitCatalog(new SnapshotCatalog(
+                    location,
+                    Objects.requireNonNull(uploaded).snapshots(),
+                    getCatalog().response()));
+            step = Step.COMMIT;
+        } else if (step == Step.COMMIT && committer.isCommitted()) {
+            SnapshotUpload.Result result = Objects.requireNonNull(uploaded);
+            LOGGER.info(
+                    "Task {}: snapshot {} holds commit {}, after an upload of {} bytes",
+                    getPartition(),
+                    Objects.requireNonNull(getCatalog().findLatest()).number(),
+                    Objects.requireNonNull(getCatalog().findLatest()).start().sequence(),
+                    result.uploadedBytes());
+            host.onUploaded(result.uploadedBytes());
+            isDamaged = false;
+            startCheck();
+        }
+    }
+
+    private boolean pollCheckpoint() {
+        if (!committer.isCommitted()) {
+            return false;
+        }
+        if (minSequence == 0) {
+            minSequence = Objects.requireNonNull(store.getLastCommit()).header().sequence();
+            timeMs = host.getEpochMs();
+        }
+        CommitPoint durable = store.getDurableCommit();
+        if (durable == null || durable.header().sequence() < minSequence) {
+            store.requestCheckpoint();
+            return false;
+        }
+        if (host.pollPause() || !service.uploadPermits.tryAcquire()) {
+            return false;
+        }
+        checkpoint = store.pinCheckpoint();
+        if (checkpoint == null) {
+            service.uploadPermits.release();
+            fail("its commits have no digests of all entries yet");
+            return false;
+        }
+        commitOffset = checkpoint.getCommit().offset();
+        lookup = new CommitLookup(changelog, checkpoint.getCommit());
+        lookupDeadlineMs = scheduling.getNowMs() + LOOKUP_TIMEOUT_MS;
+        return true;
+    }
+
+    private void pollLookup() {
+        CommitRecord logged;
+        try {
+            logged = Objects.requireNonNull(lookup).poll();
+        } catch (LogException | LogDamageException e) {
+            // The task's own checks judge the log.
+            fail(Job.describeFailure(e));
+            return;
+        }
+        if (logged != null) {
+            lookup = null;
+            startUpload(logged);
+        } else if (scheduling.getNowMs() > lookupDeadlineMs) {
+            fail("the changelog has not returned its commit within " + LOOKUP_TIMEOUT_MS + " ms");
+        }
+    }
+
+    private void startUpload(CommitRecord logged) {
+        SnapshotUpload.Source source = new SnapshotUpload.Source(
+                Objects.requireNonNull(checkpoint),
+                logged,
+                host.createId(),
+                host.getDirectoryId(),
+                host.getTaskCount(),
+                getCatalog().location().uri().equals(location.uri())
+                        ? getCatalog().snapshots()
+                        : List.of(),
+                timeMs,
+                // A truncation finds its offset among the retained snapshots.
+                Math.max(settings.retentionMs(), host.getTruncationDelayMs()),
+                isDamaged || (request != null && request.value().isDeep()),
+                host::isOverloaded);
+        awaitStep(Step.UPLOAD, new SnapshotUpload(objects, source, unnamedFiles).start(job), result -> {
+            releaseCheckpoint();
+            uploaded = result;
+            step = Step.AUDIT;
+        });
+    }
+
+    private void startCheck() {
+        SnapshotCatalog catalog = getCatalog();
+        awaitStep(Step.CHECK, job.runStep(() -> SnapshotCheck.checkSnapshots(objects, catalog)), check -> {
+            isDamaged = check.isSuspected();
+            awaitStep(Step.CONFIRM, check.confirmSnapshots(job), confirmed -> finishCheck(check));
+        });
+    }
+
+    private void finishCheck(SnapshotCheck check) {
+        answerRequest("");
+        nextCheckMs = scheduling.getNowMs() + getCheckIntervalMs();
+        host.permitTruncation(check.findTruncationOffset(host.getEpochMs() - host.getTruncationDelayMs()));
+        awaitStep(Step.DELETE, check.deleteGarbage(job), deleted -> {
+            failureCount = 0;
+            step = Step.IDLE;
+        });
+    }
+
+    private <T> void awaitStep(Step next, CompletableFuture<T> future, Consumer<T> onSuccess) {
+        step = next;
+        awaited = scheduling.watch(future);
+        continuation = () -> onSuccess.accept(future.join());
+    }
+
+    private void finishStep(CompletableFuture<?> future) {
+        awaited = null;
+        scheduling.scheduleStep(0);
+        Throwable failure = Job.findFailure(future);
+        if (failure == null) {
+            Objects.requireNonNull(continuation).run();
+            return;
+        }
+        isDamaged |= step == Step.CHECK && failure instanceof SnapshotDamageException;
+        if (step == Step.DELETE) {
+            // The next check repeats it, and no new snapshot waits for it.
+            reportFailure(Job.describeFailure(failure));
+            step = Step.IDLE;
+            return;
+        }
+        fail(Job.describeFailure(failure));
+        if (failure instanceof CorruptionException corruption) {
+            throw corruption;
+        }
+    }
+
+    private void fail(String reason) {
+        reportFailure(reason);
+        if (step == Step.CHECK || step == Step.CONFIRM) {
+            nextCheckMs = Long.MIN_VALUE;
+        }
+        if (++failureCount >= FAILURES_PER_REQUEST) {
+            answerRequest(reason);
+        }
+        request = null;
+        releaseCheckpoint();
+        nextStartMs = scheduling.getNowMs() + backoff.recordFailure(scheduling.getNowMs());
+        step = Step.IDLE;
+    }
+
+    private void reportFailure(String reason) {
+        LOGGER.warn(
+                "Task {}: the step {} of its snapshots in {} failed: {}", getPartition(), step, location.uri(), reason);
+        host.onFailure();
+    }
+
+    private void answerRequest(String failure) {
+        if (request != null) {
+            committer.commitCatalog(getCatalog().withResponse(new Response(request.offset(), failure)));
+            request = null;
+        }
+    }
+
+    private void releaseCheckpoint() {
+        if (lookup != null) {
+            lookup.close();
+            lookup = null;
+        }
+        if (checkpoint != null) {
+            checkpoint.close();
+            checkpoint = null;
+            service.uploadPermits.release();
+        }
+    }
+
+    @Override
+    public void close() {
+        job.cancel();
+        releaseCheckpoint();
+    }
+}

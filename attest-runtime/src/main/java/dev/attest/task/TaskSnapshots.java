@@ -1,0 +1,211 @@
+package dev.attest.task;
+
+import dev.attest.audit.TaskAudit;
+import dev.attest.changelog.Changelog;
+import dev.attest.changelog.Truncator;
+import dev.attest.control.ControlRecord.SnapshotRequest;
+import dev.attest.control.Logged;
+import dev.attest.snapshot.CatalogCommitter;
+import dev.attest.snapshot.SnapshotHost;
+import dev.attest.snapshot.SnapshotWriter;
+import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.SnapshotCatalog;
+import dev.attest.store.TaskStore;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a running task to its {@link SnapshotWriter}, and truncates its changelog behind the snapshots. */
+final class TaskSnapshots implements SnapshotHost, AutoCloseable {
+    private static final long REPORT_INTERVAL_MS = 1_000;
+    private static final long AUDIT_REQUEST_INTERVAL_MS = 2_000;
+
+    /** A truncation that has waited longer needs a new check of the snapshots. */
+    private static final long MAX_CHECK_AGE_MS = 10_000;
+
+    private final TaskStore store;
+    private final Changelog changelog;
+    private final int partition;
+    private final TaskAudit audit;
+    private final WorkerContext context;
+    private final TaskHost host;
+    private final CatalogCommitter committer;
+    private final TruncationLimit limit;
+    private final @Nullable SnapshotWriter writer;
+    private final long firstOffset;
+    private long committedBytes;
+    private long nextReportMs = Long.MIN_VALUE;
+    private long nextAuditRequestMs = Long.MIN_VALUE;
+    private long permittedOffset;
+    private long permissionEndMs;
+    private long checkTicket = -1;
+    private long truncatedOffset;
+
+    TaskSnapshots(TaskStore store, Changelog changelog, TaskAudit audit, WorkerContext context, TaskHost host) {
+        this.store = store;
+        this.changelog = changelog;
+        this.audit = audit;
+        this.context = context;
+        this.host = host;
+        partition = changelog.partition().partition();
+        committer = new CatalogCommitter(store, context.monitor().getChangelog().id());
+        limit = new TruncationLimit(partition, context);
+        CommitPoint last = store.getLastCommit();
+        firstOffset = last == null ? 0 : last.offset();
+        writer = context.snapshots().getSettings().store() == null
+                ? null
+                : new SnapshotWriter(this, context.snapshots(), store, changelog, committer);
+    }
+
+    CatalogCommitter getCommitter() {
+        return committer;
+    }
+
+    /** See {@link SnapshotWriter#isReading}. */
+    boolean isReading() {
+        return writer != null && writer.isReading();
+    }
+
+    /** Frees the cursor of {@link #isReading}. */
+    void abandonRead() {
+        if (writer != null) {
+            writer.abandonRead();
+        }
+    }
+
+    void recordCommit(long byteCount) {
+        committedBytes += byteCount;
+    }
+
+    /** {@code logStart} is a recent start of the changelog. */
+    void advance(boolean isCursorFree, long logStart) {
+        if (writer == null) {
+            return;
+        }
+        CommitPoint last = store.getLastCommit();
+        if (last == null || !context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+            return;
+        }
+        writer.advance(isCursorFree);
+        if (permittedOffset > 0) {
+            truncateLog();
+        }
+        if (host.getNowMs() >= nextReportMs && committer.isCommitted()) {
+            nextReportMs = host.getNowMs() + REPORT_INTERVAL_MS;
+            reportStatus(last.offset(), Math.max(logStart, truncatedOffset));
+        }
+    }
+
+    /** Kafka tells a partition's size only to an administrator, so this owner's commits serve as a sample. */
+    private void reportStatus(long lastOffset, long logStart) {
+        SnapshotCatalog catalog = committer.getCatalog();
+        SnapshotCatalog.Entry latest = catalog == null ? null : catalog.findLatest();
+        context.listener()
+                .onSnapshotStatus(partition, latest == null ? -1 : Math.max(0, getEpochMs() - latest.timeMs()), (long)
+                        ((double) committedBytes
+                                / Math.max(1, lastOffset - firstOffset)
+                                * Math.max(0, lastOffset - logStart)));
+    }
+
+    @Override
+    public void permitTruncation(long offset) {
+        CommitPoint durable = store.getDurableCommit();
+        // A restart replays from this copy's own checkpoint.
+        long ownOffset = durable == null || durable.header().extension() == null
+                ? 0
+                : durable.header().extension().schemaOffset();
+        boolean isDue = offset > truncatedOffset && offset <= ownOffset && offset <= audit.getAuditedOffset();
+        permittedOffset = isDue ? offset : 0;
+        permissionEndMs = host.getNowMs() + MAX_CHECK_AGE_MS;
+        checkTicket = -1;
+    }
+
+    private void truncateLog() {
+        host.scheduleStep(REPORT_INTERVAL_MS / 10);
+        if (host.getNowMs() > permissionEndMs) {
+            permittedOffset = 0;
+        } else if (checkTicket < 0) {
+            long offset = limit.pollPermittedOffset(permittedOffset);
+            if (offset > truncatedOffset) {
+                permittedOffset = offset;
+                checkTicket = context.monitor().requestCheck();
+            }
+        } else if (context.monitor().hasPassed(checkTicket)) {
+            Truncator.deleteRecords(changelog.log(), changelog.partition(), permittedOffset);
+            truncatedOffset = permittedOffset;
+            permittedOffset = 0;
+        }
+    }
+
+    @Override
+    public String getApplicationId() {
+        return context.settings().applicationId();
+    }
+
+    @Override
+    public int getTaskCount() {
+        return context.monitor().getChangelog().getPartitionCount();
+    }
+
+    @Override
+    public UUID getDirectoryId() {
+        return context.directory().getDirectoryId();
+    }
+
+    @Override
+    public long getTruncationDelayMs() {
+        return context.settings().truncationDelayMs();
+    }
+
+    @Override
+    public long getEpochMs() {
+        return context.queries().getMajorityClock().getEpochMs();
+    }
+
+    @Override
+    public UUID createId() {
+        return host.createId();
+    }
+
+    @Override
+    public @Nullable Logged<SnapshotRequest> findRequest() {
+        return context.ownership().control().findSnapshotRequest();
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return context.transfers().getThrottle().isOverloaded();
+    }
+
+    @Override
+    public boolean pollPause() {
+        return context.transfers().getThrottle().pollPause(host);
+    }
+
+    @Override
+    public boolean pollAudit(long offset) {
+        boolean isAudited = audit.getAuditedOffset() >= offset;
+        if (!isAudited && host.getNowMs() >= nextAuditRequestMs) {
+            nextAuditRequestMs = host.getNowMs() + AUDIT_REQUEST_INTERVAL_MS;
+            audit.requestRound();
+        }
+        return isAudited;
+    }
+
+    @Override
+    public void onUploaded(long byteCount) {
+        context.listener().onSnapshotTaken(partition, byteCount);
+    }
+
+    @Override
+    public void onFailure() {
+        context.listener().onSnapshotFailure(partition);
+    }
+
+    @Override
+    public void close() {
+        if (writer != null) {
+            writer.close();
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.attest.store;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest snapshots of a task, as its commits name them. A snapshot counts only through such a commit.
+ *
+ * @param snapshots at most two, oldest first. Each is of an ancestor of the commit
+ */
+public record SnapshotCatalog(Location location, List<Entry> snapshots, Response response) {
+    public static final CommitField<SnapshotCatalog> FIELD = new CommitField<>(12, SnapshotCatalog.class);
+
+    /**
+     * Where the snapshots are.
+     *
+     * @param changelogId the topic ID that their offsets refer to
+     * @param isShared whether the store outlasts a worker, and every worker can read it
+     */
+    public record Location(String uri, UUID changelogId, boolean isShared) {}
+
+    /**
+     * One snapshot.
+     *
+     * @param number above that of every earlier snapshot of the task
+     * @param start the sequence number of its commit, and an offset from which a reader can decode that
+     * @param timeMs when its commit was the last one, on the workers' clock
+     */
+    public record Entry(long number, RebuildStart start, long timeMs, String manifestSha256) {}
+
+    /**
+     * The outcome of the last request for a snapshot.
+     *
+     * @param requestOffset the request's offset in the control topic
+     * @param failure why no snapshot was taken, or empty
+     */
+    public record Response(long requestOffset, String failure) {
+        public static final Response NONE = new Response(-1, "");
+    }
+
+    public static @Nullable SnapshotCatalog fromCommit(@Nullable CommitHeader commit) {
+        return commit == null ? null : commit.progress().findField(FIELD);
+    }
+
+    public @Nullable Entry findLatest() {
+        return snapshots.isEmpty() ? null : snapshots.get(snapshots.size() - 1);
+    }
+
+    public SnapshotCatalog withResponse(Response value) {
+        return new SnapshotCatalog(location, snapshots, value);
+    }
+
+    /** Returns the highest log start at which an empty copy can still reach {@code commit}. */
+    public static long findMaxLogStart(CommitHeader commit) {
+        return listSharedStarts(commit).stream()
+                .mapToLong(RebuildStart::offset)
+                .reduce(commit.rebuildStart().offset(), Math::max);
+    }
+
+    /** Returns the first commit that no truncation up to {@code commit} has deleted. */
+    public static RebuildStart findRetainedStart(CommitHeader commit) {
+        return listSharedStarts(commit).stream()
+                .limit(1)
+                .filter(start -> start.offset() > commit.rebuildStart().offset())
+                .findFirst()
+                .orElse(commit.rebuildStart());
+    }
+
+    private static List<RebuildStart> listSharedStarts(CommitHeader commit) {
+        SnapshotCatalog catalog = fromCommit(commit);
+        return catalog == null || !catalog.location().isShared()
+                ? List.of()
+                : catalog.snapshots().stream().map(Entry::start).toList();
+    }
+
+    /** Returns {@code progress} with the catalog of {@code source}, or with none if that has none. */
+    public static InputProgress inheritCatalog(InputProgress progress, @Nullable CommitHeader source) {
+        SnapshotCatalog catalog = fromCommit(source);
+        return catalog == null
+                ? progress.withFields(progress.fields().withoutField(FIELD.tag()))
+                : progress.withField(FIELD, catalog);
+    }
+}
