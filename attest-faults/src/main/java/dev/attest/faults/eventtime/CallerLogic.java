@@ -19,10 +19,16 @@ record CallerLogic(Caller caller, long tickMs) {
 
     static final int MAX_SHIFT_TICK_COUNT = 3;
 
+    private static final int FILTER_INTERVAL = 11;
     private static final int DIGEST_MODULUS = 1_000_003;
 
     static boolean isValidTimestamp(long timestampMs) {
         return timestampMs >= 0 && timestampMs < FUTURE_TIMESTAMP_MS;
+    }
+
+    /** Returns whether a source discards {@code message} without using its context. */
+    static boolean isFiltered(Message message) {
+        return message.digest() % FILTER_INTERVAL == 0;
     }
 
     void runCall(CallContext context, Message message, long timestampMs) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.Topic;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -17,14 +18,16 @@ final class FloorProbe {
 
     private final Map<Integer, JobInput> pendingInputs;
     private final Map<Integer, CallTime> times = new HashMap<>();
-    private final Map<String, Long> maxTimestampsMs = new HashMap<>();
+    private final List<JobInput> inputs;
     private final RandomJob.Settings settings;
 
     FloorProbe(RandomJob job) {
         settings = job.getSettings();
-        pendingInputs = job.getInputs().stream()
+        inputs = job.getInputs();
+        pendingInputs = inputs.stream()
                 .filter(input -> settings.arrival() == RandomJob.Arrival.DELAYED && !input.isAborted())
                 .filter(input -> job.getGraph().getCaller(input.source()).kind() != Caller.Kind.TABLE)
+                .filter(input -> !CallerLogic.isFiltered(input.message()))
                 .collect(Collectors.toMap(JobInput::id, input -> input));
     }
 
@@ -42,10 +45,12 @@ final class FloorProbe {
         }
         CallTime time = CallTime.readHeader(record);
         times.put(inputId, time);
-        long maxTimestampMs = maxTimestampsMs.merge(
-                input.source() + "-" + input.partition(),
-                CallerLogic.isValidTimestamp(input.timestampMs()) ? input.timestampMs() : 0,
-                Math::max);
+        long maxTimestampMs = inputs.subList(0, inputs.indexOf(input) + 1).stream()
+                .filter(other -> other.source().equals(input.source()) && other.partition() == input.partition())
+                .filter(other -> !other.isAborted() && CallerLogic.isValidTimestamp(other.timestampMs()))
+                .mapToLong(JobInput::timestampMs)
+                .max()
+                .orElse(0);
         long maxTimeMs = Math.max(
                 maxTimestampMs + CallerLogic.MAX_SHIFT_TICK_COUNT * settings.tickMs(),
                 appendTimesMs.getOrDefault(inputId, 0L) - settings.maxDelayMs());

@@ -1,5 +1,6 @@
 package dev.attest.faults.eventtime;
 
+import dev.attest.api.InputMode;
 import dev.attest.faults.eventtime.RandomJob.Arrival;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
@@ -12,6 +13,7 @@ record InputGenerator(Scheduler random, RandomJob.Settings settings, JobGraph gr
     private static final long HISTORY_AGE_MS = Duration.ofDays(3).toMillis();
     private static final long MAX_TRANSACTION_MS = 3_000;
     private static final int HOP_COUNT = 4;
+    private static final List<Long> FILTERED_LEADS_MS = List.of(0L, 1_000L, 2_000L, 20_000L);
 
     List<JobInput> drawInputs() {
         List<Caller> sources =
@@ -34,12 +36,20 @@ record InputGenerator(Scheduler random, RandomJob.Settings settings, JobGraph gr
             long timestampMs = !mustBeOnTime && !isTable && random.drawChance(0.02)
                     ? random.drawElement(List.of(-1L, CallerLogic.FUTURE_TIMESTAMP_MS))
                     : drawTimestampMs(startEpochMs + elapsedMs - ageMs, mustBeOnTime);
+            Message message =
+                    new Message(drawIndex(CallerLogic.KEY_COUNT), HOP_COUNT - drawIndex(2), drawIndex(1_000_000));
+            if (!isTable
+                    && source.mode() == InputMode.UNTIMED
+                    && CallerLogic.isFiltered(message)
+                    && CallerLogic.isValidTimestamp(timestampMs)) {
+                timestampMs += random.drawElement(FILTERED_LEADS_MS);
+            }
             long transactionMs = random.drawChance(0.1) ? random.getRandom().nextLong(1, MAX_TRANSACTION_MS) : 0;
             inputs.add(new JobInput(
                     id,
                     source.name(),
                     Math.min(drawIndex(settings.taskCount()), drawIndex(settings.taskCount() + 1)),
-                    new Message(drawIndex(CallerLogic.KEY_COUNT), HOP_COUNT - drawIndex(2), drawIndex(1_000_000)),
+                    message,
                     timestampMs,
                     batch,
                     arrivalMs,

@@ -157,10 +157,14 @@ public final class JobApplication {
     }
 
     private void processRecord(Caller caller, CallContext context, InputRecord<String, String> record) {
+        Message message = Message.parse(record.requireValue());
+        if (caller.isSource() && CallerLogic.isFiltered(message)) {
+            return;
+        }
         if (hasProbe && caller.isSource()) {
             FloorProbe.emitProbe(context, Integer.parseInt(record.requireKey()));
         }
-        runCall(caller, context, Message.parse(record.requireValue()), record.getTimestampMs());
+        runCall(caller, context, message, record.getTimestampMs());
     }
 
     /** Some calls fail once, after all their writes. */

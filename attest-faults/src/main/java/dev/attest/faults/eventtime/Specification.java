@@ -21,7 +21,10 @@ final class Specification {
     /** {@code rank} is higher than that of every operator whose calls of the same time can cause this one. */
     private record PendingCall(OrderKey key, int rank, Runnable action) {}
 
-    /** A source's partition. The two timestamps matter only if the source is timed by its emissions. */
+    /** An {@code UNTIMED} source that discards a record with a larger lead ignores its timestamp. */
+    private static final long MAX_FILTERED_LEAD_MS = 1_000;
+
+    /** A source's partition. {@code maxTimestampMs} omits the timestamps that its source ignores. */
     private static final class SourcePartition {
         CallTime time = CallTime.ZERO;
         long maxTimestampMs;
@@ -84,12 +87,20 @@ final class Specification {
     private void readSourceRecord(JobInput input, SourcePartition partition) {
         Caller source = graph.getCaller(input.source());
         long validTimestampMs = CallerLogic.isValidTimestamp(input.timestampMs()) ? input.timestampMs() : 0;
+        boolean isFiltered = source.kind() != Caller.Kind.TABLE && CallerLogic.isFiltered(input.message());
         if (graph.isTimedByEmission(source)) {
-            partition.maxTimestampMs = Math.max(partition.maxTimestampMs, validTimestampMs);
-            new EmissionTimedCall(input, source, partition).run(input.message(), input.timestampMs());
+            if (!isFiltered) {
+                partition.maxTimestampMs = Math.max(partition.maxTimestampMs, validTimestampMs);
+                new EmissionTimedCall(input, source, partition).run(input.message(), input.timestampMs());
+            }
             return;
         }
-        partition.time = partition.time.raiseTo(CallTime.ofTimestamp(validTimestampMs));
+        if (!isFiltered
+                || source.mode() != InputMode.UNTIMED
+                || validTimestampMs <= partition.maxTimestampMs + MAX_FILTERED_LEAD_MS) {
+            partition.maxTimestampMs = Math.max(partition.maxTimestampMs, validTimestampMs);
+        }
+        partition.time = partition.time.raiseTo(CallTime.ofTimestamp(partition.maxTimestampMs));
         highestTime = highestTime.raiseTo(partition.time);
         OrderKey key = createKey(partition.time, source);
         Call call = new Call(input.partition(), source, key);
@@ -98,7 +109,7 @@ final class Specification {
                     source.stores().get(0),
                     input.getRowKey(),
                     input.isTombstone() ? null : input.message().digest());
-        } else {
+        } else if (!isFiltered) {
             enqueueCall(source, key, () -> call.run(input.message(), input.timestampMs()));
         }
     }
