@@ -13,6 +13,7 @@ import dev.attest.log.PositionLostException;
 import dev.attest.log.Topics;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Request;
+import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
@@ -24,6 +25,7 @@ import dev.attest.store.engine.TaskInspector;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -196,8 +198,12 @@ public final class ChangelogSource implements AutoCloseable {
         chain.checkAnchored();
     }
 
-    /** Returns whether the log has a commit, and an unbroken chain to its last one from the rebuild start. */
-    boolean canRebuild(int partition) {
+    /**
+     * Returns whether the log has a commit, and an unbroken chain to its last one from the rebuild start.
+     *
+     * @param verifiedCommits the last commits whose chains were read, which can be as large as the state. It adds to them
+     */
+    boolean canRebuild(int partition, Set<CommitHash> verifiedCommits) {
         Changelog changelog = openChangelog(partition);
         try {
             long logStart = getOffsets(partition).start();
@@ -206,6 +212,10 @@ public final class ChangelogSource implements AutoCloseable {
                 return false;
             }
             changelog.checkLogStart(logStart, last.record().getHeader());
+            CommitHash hash = last.record().getHeader().hash();
+            if (verifiedCommits.contains(hash)) {
+                return true;
+            }
             RebuildStart start = last.record().getHeader().rebuildStart();
             ChainCheck chain = new ChainCheck(changelog.partition(), null);
             AtomicLong firstSequence = new AtomicLong(Long.MAX_VALUE);
@@ -214,7 +224,10 @@ public final class ChangelogSource implements AutoCloseable {
                     firstSequence.accumulateAndGet(commit.record().getHeader().sequence(), Math::min);
                 }
             });
-            return firstSequence.get() <= start.sequence();
+            if (firstSequence.get() <= start.sequence()) {
+                verifiedCommits.add(hash);
+            }
+            return verifiedCommits.contains(hash);
         } catch (LogDamageException e) {
             return false;
         }

@@ -22,7 +22,8 @@ final class ConfirmedImports {
                     policy.mayRepeat(),
                     "its state lacks a confirmed import before offset "
                             + confirmed.position().offset() + " of " + confirmed.getInput()
-                            + ", which that topic can have lost too. Recover from a disk that has it, or import the rows again afterwards");
+                            + ", which that topic can have lost too. Recover from a disk that has it. Otherwise the"
+                            + " waiting payments are processed before you can import the rows again, unless you restore an export in a new application");
         }
     }
 

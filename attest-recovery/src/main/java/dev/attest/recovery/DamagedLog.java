@@ -76,6 +76,7 @@ public final class DamagedLog implements AutoCloseable {
     private final Map<Path, StateDirectory> lockedDirectories = new HashMap<>();
     private final Set<String> printedLines = new HashSet<>();
     private final SortedMap<Integer, OperatorSession.Repair> unfencedTasks = new TreeMap<>();
+    private final Set<CommitHash> verifiedCommits;
     private final Set<Integer> untornTasks = new HashSet<>();
     private final Set<UUID> unfencedSessionIds = new LinkedHashSet<>();
     private final Set<UUID> fencedSessionIds = new HashSet<>();
@@ -84,8 +85,12 @@ public final class DamagedLog implements AutoCloseable {
     private final List<Consumer<DamagedLog>> nextActions = new ArrayList<>();
     private final Map<Integer, List<LostResults>> lostResultsByTask = new HashMap<>();
 
-    /** {@code diskTopics} are those that the commits of a disk name. */
-    DamagedLog(RecoveryEnvironment environment, Set<String> diskTopics) {
+    /**
+     * @param diskTopics the topics that the commits of a disk name
+     * @param verifiedCommits shared by the plans of one command; see {@link ChangelogSource#canRebuild}
+     */
+    DamagedLog(RecoveryEnvironment environment, Set<String> diskTopics, Set<CommitHash> verifiedCommits) {
+        this.verifiedCommits = verifiedCommits;
         this.environment = environment;
         scheduling = environment.getScheduling();
 
@@ -401,6 +406,10 @@ public final class DamagedLog implements AutoCloseable {
                             partition + " has lost the marker of the transaction at offset " + hanging.startOffset()
                                     + ". Run 'attest recover apply' or 'attest recover complete-transaction', which ends it");
                 });
+    }
+
+    boolean canRebuild(int partition) {
+        return source.canRebuild(partition, verifiedCommits);
     }
 
     boolean isFenced(int partition) {

@@ -4,8 +4,10 @@ import dev.attest.plan.Plan;
 import dev.attest.plan.PlanExecutor;
 import dev.attest.plan.Planner;
 import dev.attest.plan.RefusalException;
+import dev.attest.store.CommitHash;
 import dev.attest.store.engine.TaskInspector;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,6 +32,7 @@ public final class Recovery {
     private final ResultPolicy policy;
     private final boolean isDryRun;
     private final Set<String> diskTopics = new TreeSet<>();
+    private final Set<CommitHash> verifiedCommits = new HashSet<>();
     private int stepCount;
 
     public Recovery(RecoveryEnvironment environment, Set<String> acceptedHashes) {
@@ -52,7 +55,7 @@ public final class Recovery {
 
     /** Prints each halt and each changed topic, and returns whether there is one. */
     public boolean printHalts() {
-        try (DamagedLog log = new DamagedLog(environment, Set.of())) {
+        try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
             return Diagnosis.printFindings(log);
         }
     }
@@ -178,7 +181,7 @@ public final class Recovery {
     }
 
     private void runAction(Consumer<DamagedLog> action, boolean isNamed) {
-        try (DamagedLog log = new DamagedLog(environment, diskTopics)) {
+        try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
             runPlans(log, action, isNamed);
         }
     }

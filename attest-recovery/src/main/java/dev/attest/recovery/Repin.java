@@ -1,14 +1,16 @@
 package dev.attest.recovery;
 
-import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
-import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
+import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
+import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.log.LogDescription;
+import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
@@ -96,20 +98,11 @@ public final class Repin {
         Map<String, UUID> formerIds = getFormerIds(pinned, actual);
         boolean isSameCluster = !pinned.isEmpty()
                 && pinned.stream().allMatch(identity -> identity.clusterId().equals(actual.clusterId()));
+        boolean hasAnyCommit = IntStream.range(0, taskCount).anyMatch(task -> log.findLastCommit(task) != null);
         List<Integer> halted = IntStream.range(0, taskCount)
-                .filter(partition -> planHalt(log, partition, formerIds, isSameCluster))
+                .filter(partition -> planHalt(log, partition, formerIds, isSameCluster, hasAnyCommit))
                 .boxed()
                 .toList();
-        formerIds.forEach((topic, id) -> {
-            Agreement agreement = log.getControl().getAgreement();
-            if (agreement != null
-                    && agreement.getDefinition().topics().get(topic) == Definition.TopicRole.OUTPUT
-                    && isSameCluster
-                    && !id.equals(log.getTopicId(topic))) {
-                log.printLine(
-                        "The output " + topic + " was recreated. The repin writes none of its earlier results again.");
-            }
-        });
         // Only a halted task can be fenced, and a new commit would hide its torn transaction.
         log.addNextAction(unused -> CompleteTransaction.endHangingTransactions(log, halted));
         log.addNextAction(unused -> CompleteTransaction.repairTears(log, halted));
@@ -212,11 +205,15 @@ public final class Repin {
     }
 
     /** Returns whether the task must halt. */
-    private static boolean planHalt(DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
+    private static boolean planHalt(
+            DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster, boolean hasAnyCommit) {
         String changelog = log.getTopics().getChangelog();
         CommitHeader last = log.findLastCommit(partition);
         InputProgress progress =
                 last == null ? InputProgress.INITIAL : markPositions(log, last, formerIds, isSameCluster);
+        if (last != null && (isSameCluster || hasCurrentId(log, last))) {
+            addDeletedResults(log, partition, last.progress(), formerIds);
+        }
         String reason;
         HaltCause cause = new HaltCause.Unspecified();
         boolean isRecreated = formerIds.containsKey(changelog)
@@ -235,7 +232,8 @@ public final class Repin {
                         || log.getSource().getOffsets(partition).start() > 0
                         // The new identity record would bypass the workers' check of a first start.
                         || (formerIds.isEmpty()
-                                && log.getSource().getOffsets(partition).end() == 0))) {
+                                && (!hasAnyCommit
+                                        || log.getSource().getOffsets(partition).end() == 0)))) {
             reason = "the changelog has lost every commit. Reseed the task from a disk, then resume it";
         } else {
             reason = TaskImports.describeStaleHandover(log, partition, progress, formerIds);
@@ -270,6 +268,28 @@ public final class Repin {
         ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.addAppend("halt task " + partition + ": " + reason, halt);
         return true;
+    }
+
+    /** Adds the results that were in a deleted output, and that no task writes again. An earlier repin has accepted a pinned one. */
+    private static void addDeletedResults(
+            DamagedLog log, int task, InputProgress progress, Map<String, UUID> formerIds) {
+        for (String output : OutputPartitionCounts.parseCounts(progress).keySet()) {
+            LogDescription.Topic current = log.getDescription().topics().get(output);
+            if (current != null
+                    && !progress.positions().containsKey(output)
+                    && !current.id().equals(formerIds.get(output))
+                    && !OutputPartitionCounts.hasUsedTopic(progress, output, current.id())) {
+                log.addImpliedLoss(new Loss(
+                        Loss.Kind.MISSING_RESULTS,
+                        task,
+                        progress.positions().keySet().stream()
+                                .map(topic ->
+                                        new InputRange(topic, task, 0, FormerPositions.getOffset(progress, topic)))
+                                .filter(range -> range.endOffset() > 0)
+                                .toList(),
+                        output + " was recreated, so readers cannot get the results that they had not read"));
+            }
+        }
     }
 
     /** An old position means nothing in a new topic, even if it is inside its range. A mirrored changelog has them too. */
@@ -317,7 +337,7 @@ public final class Repin {
                                 endOffset,
                                 Integer.MAX_VALUE)
                         == endOffset - offset
-                || !log.getSource().canRebuild(partition);
+                || !log.canRebuild(partition);
     }
 
     /** Returns whether the task's commits are mirrored ones, which can name offsets of the former changelog. */

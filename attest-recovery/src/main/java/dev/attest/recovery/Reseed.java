@@ -194,8 +194,9 @@ public final class Reseed {
             return logStart > 0;
         }
         return (logStart > last.rebuildStart().offset()
-                        || log.findCause(partition) instanceof HaltCause.BrokenChain
-                        || log.hasNote(partition, HaltNote.DIVERGED)
+                        || (!log.hasNote(partition, HaltNote.RESEEDED)
+                                && (log.findCause(partition) instanceof HaltCause.BrokenChain
+                                        || log.hasNote(partition, HaltNote.DIVERGED)))
                         || Repin.needsReseed(log, partition))
                 && !SetAside.isReplaceable(log, partition);
     }

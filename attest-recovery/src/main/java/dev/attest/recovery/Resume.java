@@ -78,13 +78,13 @@ public final class Resume {
     private static void deleteMirroredCommits(DamagedLog log, int partition, CommitHeader last) {
         if (log.hasNote(partition, HaltNote.UNTRUNCATED)) {
             TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), partition);
-            log.addStep(
-                    "delete the commits before the reseed of task " + partition,
-                    () -> log.waitForResult(
-                            "the truncation of " + changelog,
-                            log.getWritingLog()
-                                    .deleteRecords(
-                                            changelog, last.rebuildStart().offset())));
+            log.addStep("delete the commits before the reseed of task " + partition, () -> {
+                ResultRewrite.preserveAudit(log, partition);
+                log.waitForResult(
+                        "the truncation of " + changelog,
+                        log.getWritingLog()
+                                .deleteRecords(changelog, last.rebuildStart().offset()));
+            });
         }
     }
 

@@ -111,7 +111,7 @@ public final class SetAside {
         }
         // The search for the last commit could fail on the mirrored commits that a reseed has kept.
         return log.hasNote(partition, HaltNote.UNTRUNCATED)
-                || (!Repin.needsReseed(log, partition) && log.getSource().canRebuild(partition));
+                || (!Repin.needsReseed(log, partition) && log.canRebuild(partition));
     }
 
     /** The halt can name another cause, so the copy can be the only evidence that commits were lost. */

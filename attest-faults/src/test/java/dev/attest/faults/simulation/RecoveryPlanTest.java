@@ -196,6 +196,16 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
     }
 
     @Test
+    void resultsOfARecreatedOutputArePrintedAsMissing() {
+        recreateTopic(output.getName().topic());
+        output = environment.getPartition(output.getName().topic(), 0);
+
+        acceptLoss(Loss.Kind.MISSING_RESULTS, 0, getInputEnd());
+
+        assertNextTotal(100);
+    }
+
+    @Test
     void healthyApplicationHasAnEmptyPlan() {
         processPayment("first", 1);
         List<Long> endOffsets = listEndOffsets();

@@ -279,6 +279,7 @@ class ResultAlignmentTest extends RecoveryTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void replayWithALongerWindowHaltsAndIsRepeatedWithTheFormerOne(boolean isMirror) {
+        acceptExpiredIds();
         if (isMirror) {
             mirrorAndReseed(olderDisk, 50, 100, 100);
             runAction(moveInput(readTopic(OUTPUT).size()));
@@ -739,6 +740,17 @@ class ResultAlignmentTest extends RecoveryTestBase {
         for (int index = 0; index < 5; index++) {
             appendImport(index % 4 == 0 ? ImportMarker.createClosing(1).encodeKey() : null, new ImportBatch());
         }
+    }
+
+    /** Some of these payments are retries, whose IDs have expired in the workload's window, but not in a hundred times that. */
+    private void acceptExpiredIds() {
+        long eventTimeMs = readDiskCommit().progress().streamTimeMs() + 200_000;
+        for (int count = 0; count < 50; count++) {
+            environment.cluster().append(environment.workload().createInput(0, eventTimeMs));
+        }
+        machine.setEnabled(true);
+        runFor(20_000);
+        stopWorker();
     }
 
     private void loseCommits(int keptPercent) {
