@@ -153,14 +153,19 @@ class WatermarkExchangeTest {
 
     @Test
     void trafficGrowsNoFasterThanTheTaskCount() {
-        assertThat(measureBytes(128)).isLessThan(5 * measureBytes(32));
+        int taskCount = Integer.getInteger("attest.tasks", 128);
+
+        assertThat(measureBytesPerSecond(taskCount)).isLessThan(5 * measureBytesPerSecond(taskCount / 4));
     }
 
-    private static long measureBytes(int taskCount) {
+    private static long measureBytesPerSecond(int taskCount) {
         Job job = new Job(ORDERED, taskCount, taskCount / 16, 1);
         long startBytes = job.sumMessageBytes();
+        long startMs = job.scheduler.getMonotonicMs();
         job.sendRecords(100);
-        return job.sumMessageBytes() - startBytes;
+        long rate = (job.sumMessageBytes() - startBytes) * 1000 / (job.scheduler.getMonotonicMs() - startMs);
+        System.out.println(taskCount + " tasks: " + rate + " bytes/s of reports and watermarks");
+        return rate;
     }
 
     private static ApplicationBuilder createBuilder() {

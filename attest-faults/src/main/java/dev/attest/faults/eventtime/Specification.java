@@ -239,7 +239,7 @@ final class Specification {
         }
 
         private void writeDueEntry(Store store, String key, long dueMs, UnaryOperator<Integer> updater) {
-            state.updateDueEntry(store, key, dueMs, updater::apply);
+            state.updateDueEntry(store, key, dueMs, updater);
             Caller handler = graph.getCaller(store.name());
             OrderKey dueKey = createKey(CallTime.ofDueTime(dueMs), handler);
             enqueueCall(handler, dueKey, () -> runDueEntry(task, graph.getOperator(handler.name()), dueKey));

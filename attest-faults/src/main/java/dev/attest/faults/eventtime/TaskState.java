@@ -70,7 +70,7 @@ final class TaskState {
     }
 
     /** Creates, changes or, if {@code updater} returns null, removes a timer or window. Its initial value is 0. */
-    void updateDueEntry(Store store, String key, long dueMs, Function<Integer, @Nullable Integer> updater) {
+    void updateDueEntry(Store store, String key, long dueMs, Function<Integer, ? extends @Nullable Integer> updater) {
         getDueEntries(graph.getOperator(store.name()))
                 .compute(
                         new DueEntry(dueMs, graph.getIndex(store.name()), key),
