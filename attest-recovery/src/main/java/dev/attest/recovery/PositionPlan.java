@@ -350,15 +350,40 @@ final class PositionPlan {
                             + ". Pass --results-match if the old system has written them, or --skip-results to continue without them");
         }
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
-        if (task.lacksResults(log, progress)) {
-            planMissingResults(task, resultsEnd);
-        }
+        checkEmptyOutput(task, resultsEnd);
+        if (task.lacksResults(log, progress)) { planMissingResults(task, resultsEnd); } else { checkResultsOfDeletedInput(task, resultsEnd); }
         long offset = FormerPositions.getOffset(progress, topic);
         long startOffset = Math.max(offset, handoverEnd);
         if (startOffset < resultsEnd) {
             var records = task.inputs().readRecords(startOffset, resultsEnd, Integer.MAX_VALUE);
             boolean canReplay = task.canReplay(records, task.countResultsFrom(startOffset), false);
             planReplay(task, offset, canReplay ? new OffsetRange(offset, resultsEnd) : null);
+        }
+    }
+
+    /** Lost commits can have written results to a former output topic, which readers have seen. */
+    private void checkEmptyOutput(TaskResults task, long resultsEnd) {
+        String output = task.output().topic();
+        long offset = FormerPositions.getOffset(progress, task.input().topic());
+        if (hasDiverged
+                && !policy.isMatchConfirmed()
+                && task.results().findRecord(0) == null
+                && (offset > resultsEnd
+                        || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
+                        || !log.getTopicId(output).equals(Reseed.getIdsBeforeHalt(log, partition).apply(output)))
+                && SummaryReader.hasRecords(log, task.input(), offset, Long.MAX_VALUE)) {
+            log.addLoss(Loss.Kind.REPEATED_RESULTS, partition, policy.mayRepeat(), task.output()
+                    + " has no result. If it was recreated, lost commits can have written results for the input after offset " + offset + " to the former topic");
+        }
+    }
+
+    /** Without the input, nothing tells its lost records from transaction markers, and the changelog can have lost the history for an audit. */
+    private void checkResultsOfDeletedInput(TaskResults task, long resultsEnd) {
+        InputPosition position = progress.positions().get(task.input().topic());
+        if (hasDiverged && !policy.isMatchConfirmed() && position != null && !FormerPositions.isFormer(position) && resultsEnd < position.offset()
+                && (resultsEnd < task.inputs().getStartOffset() || InputProbe.hasLostRecords(log, task.input(), position))) {
+            addLoss(Loss.Kind.MISSING_RESULTS, task.input(), resultsEnd, position.offset(), policy.maySkip() || policy.mayRepeat(),
+                    "its state is ahead of its results, and " + task.input() + " no longer has that input. Pass --skip-results to continue without them");
         }
     }
 
@@ -391,8 +416,7 @@ final class PositionPlan {
                     obstacle + ". Pass --skip-results to continue without the missing results");
             return;
         }
-        if (task.results().findRecord(0) == null) {
-            addLoss(
+        if (task.results().findRecord(0) == null) { addLoss(
                     Loss.Kind.REPEATED_RESULTS,
                     task.input(),
                     resultsEnd,

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.faults.simulation.oracle.PrintedLosses;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.Damage.Operation;
@@ -78,8 +79,9 @@ final class DamageRun {
         environment.recorder().addInvariant(oracle::observeEvent);
         environment.recorder().addInvariant(event -> {
             if (event instanceof Event.VerdictGiven given && given.verdict().kind() == Verdict.Kind.HALT) {
-                lastHaltReason = given.verdict().reason();
-            }
+                lastHaltReason = given.verdict().reason(); } else if (event instanceof Event.Noted noted && noted.name().equals(RecoverProcess.PRINTED_LINE)) {
+ PrintedLosses.describeKind(noted.detail()).ifPresent(kind -> environment.recorder().note("accepted: " + kind, ""));
+ new PrintedLosses(environment.getTopics(), environment.scenario().taskCount()).parseDeviations(noted.detail()).forEach(oracle::acceptDeviation); }
         });
         generator = new DamageGenerator(environment, fleet, history, oracle);
         assumptions = new Assumptions(environment, fleet);
@@ -258,14 +260,14 @@ final class DamageRun {
 
     /**
      * A copy can also halt for a while on a failing disk, so without a halt record it counts only when {@code isOverdue}. The
-     * report of an output's blocked readers counts as a halt.
+     * report of an open transaction that blocks an output or a stage counts as a halt.
      */
     private boolean isHalted(boolean isOverdue) {
         List<WorkerStatus> statuses = fleet.listStatuses();
         boolean hasHaltedCopy = streamTasks().anyMatch(task -> fleet.countCopies(task, PhaseName.HALTED) > 0);
         return (!statuses.isEmpty() && statuses.stream().allMatch(status -> status.fault() != null))
                 || (hasHaltedCopy && (isOverdue || hasHaltRecord()))
-                || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION)
+                || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION) || (isOverdue && fleet.hasStall(Stall.Cause.OPEN_INPUT_TRANSACTION))
                 || (isOverdue && statuses.stream().anyMatch(status -> status.fault() != null));
     }
 

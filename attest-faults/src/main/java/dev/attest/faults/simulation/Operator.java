@@ -28,7 +28,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Follows docs/runbook.md without knowing the damage: recovers each disk, resumes the tasks, and accepts every plan. Any
- * command can crash, and is then run again. The oracle learns what each accepted plan has printed.
+ * command can crash, and is then run again. 
  */
 record Operator(Environment environment, Fleet fleet, History history, ResultOracle oracle) {
     private static final int MAX_ACCEPTANCE_COUNT = 20;
@@ -68,7 +68,7 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
             }
             if (round > 0 && !plans.isEmpty()) {
                 acceptedHashes.add(plans.get(0).computeHash());
-                acceptPlan(plans.get(0));
+                
             }
         }
     }
@@ -134,7 +134,7 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                     throw new IllegalStateException(
                             name + " still fails after " + acceptedHashes.size() + " acceptances", e);
                 }
-                acceptPlan(e.getPlan());
+                
             }
         }
     }
@@ -161,45 +161,4 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         }
     }
 
-    private void acceptPlan(Plan plan) {
-        for (Loss loss : plan.losses()) {
-            environment
-                    .recorder()
-                    .note("accepted: " + loss.kind() + (loss.inputs().isEmpty() ? ", unbounded" : ""), loss.toString());
-            for (Deviation.Kind kind : listDeviationKinds(loss)) {
-                loss.inputs()
-                        .forEach(range -> oracle.acceptDeviation(new Deviation(
-                                kind,
-                                new TopicPartition(range.topic(), range.partition()),
-                                range.startOffset(),
-                                range.endOffset())));
-                if (loss.inputs().isEmpty()) {
-                    listInputs(loss)
-                            .forEach(input -> oracle.acceptDeviation(new Deviation(kind, input, 0, Long.MAX_VALUE)));
-                }
-            }
-        }
-    }
-
-    private static List<Deviation.Kind> listDeviationKinds(Loss loss) {
-        return switch (loss.kind()) {
-            case MISSING_RESULTS -> List.of(Deviation.Kind.LOST_RESULTS, Deviation.Kind.LOST_INPUT);
-            case REPEATED_RESULTS -> List.of(Deviation.Kind.REPEATED_RESULTS);
-            case UNVERIFIED_RESULTS -> List.of(Deviation.Kind.values());
-            case INCOMPLETE_STATE, MISSING_IMPORTS -> List.of(Deviation.Kind.LOST_INPUT);
-            default -> List.of();
-        };
-    }
-
-    /** Returns the inputs that a loss without ranges can concern. */
-    private List<TopicPartition> listInputs(Loss loss) {
-        List<String> topics = loss.kind() == Loss.Kind.MISSING_IMPORTS
-                ? environment.getTopics().managed()
-                : environment.getTopics().inputs();
-        return IntStream.range(0, environment.scenario().taskCount())
-                .filter(task -> loss.task() == Loss.ALL_TASKS || loss.task() == task)
-                .boxed()
-                .flatMap(task -> topics.stream().map(topic -> new TopicPartition(topic, task)))
-                .toList();
-    }
 }

@@ -33,7 +33,9 @@ import org.apache.kafka.common.TopicPartition;
 
 /** One run of {@code attest recover}: the production actions on the simulated log and disk. While it waits, events run. */
 final class RecoverProcess implements RecoveryEnvironment {
-    private static final long POLL_INTERVAL_MS = 5;
+    static final String PRINTED_LINE = "lines printed by recover";
+
+ private static final long POLL_INTERVAL_MS = 5;
 
     /** The brokers' default maximum, which the command requests. {@code LargeReseedIT} checks that on Kafka. */
     private static final long TRANSACTION_TIMEOUT_MS = 900_000;
@@ -175,7 +177,7 @@ final class RecoverProcess implements RecoveryEnvironment {
 
     @Override
     public void printLine(String line) {
-        environment.recorder().note("lines printed by recover", line);
+        environment.recorder().note(PRINTED_LINE, line);
     }
 
     @Override

@@ -102,7 +102,7 @@ public final class Simulation {
                 // The ordered stage of the orders needs feature level 4.
                 (random, drawn) ->
                         !drawn.settings().maxFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4) || random.drawChance(0.4)
-                                ? new PaymentsWorkload(random, drawn.taskCount())
+                                ? createPayments(random, drawn)
                                 : new OrdersWorkload(random),
                 trace);
     }
@@ -137,6 +137,11 @@ public final class Simulation {
                         .orElseThrow(),
                 (random, drawn) -> new EventTimeWorkload(random, topology, drawn.taskCount()),
                 null);
+    }
+
+    private static PaymentsWorkload createPayments(Scheduler random, Scenario scenario) {
+        PaymentsWorkload payments = new PaymentsWorkload(random, scenario.taskCount());
+        return scenario.damage() != null && random.drawChance(0.5) ? payments.omitImplausibleTimestamps() : payments;
     }
 
     /** Runs to the end and returns what was reached, or throws {@link AssertionError} with the violated property. */

@@ -32,8 +32,8 @@ class DamageSimulationTest {
                 "import appended",
                 "crash in command: recover a disk",
                 "crash in command: resume",
-                "accepted: MISSING_RESULTS",
-                "accepted: REPEATED_RESULTS"));
+                "accepted: missing results",
+                "accepted: repeated results"));
         Damage.ALL.stream()
                 .filter(damage -> !damage.needsCheckpoints())
                 .forEach(damage -> expected.add("exact after: " + damage));
