@@ -62,6 +62,16 @@ final class NoStallIsSilent implements Invariant {
         return !placementKeys.contains("v2/" + key);
     }
 
+    /** After damage, only the input that Kafka still has can be pending. */
+    private boolean hasPendingInput(int task) {
+        if (!history.isLogDamaged()) {
+            return history.hasUnprocessedInput(task);
+        }
+        return environment.cluster().listPartitions().stream()
+                .filter(input -> input.getName().partition() == task && environment.getTopics().inputs().contains(input.getName().topic()))
+                .anyMatch(input -> !input.readCommitted(history.getFirstUnprocessed(input.getName().topic(), task)).isEmpty());
+    }
+
     private void checkReports() {
         long nowMs = environment.scheduler().getMonotonicMs();
         Map<Integer, Long> stillSilent = new HashMap<>();
@@ -76,8 +86,7 @@ final class NoStallIsSilent implements Invariant {
                 if (copy.stall() == null
                         && OWNER_PHASES.contains(copy.phase())
                         && status.id().equals(owners.get(partition))
-                        && !history.isLogDamaged()
-                        && history.hasUnprocessedInput(partition)) {
+                        && hasPendingInput(partition)) {
                     long sinceMs = silentSinceMs.getOrDefault(partition, nowMs);
                     stillSilent.put(partition, sinceMs);
                     if (nowMs - sinceMs > TIMEOUT_MS) {

@@ -37,6 +37,11 @@ public final class History {
         @Nullable
         Step last;
 
+        /** The commits that no damage can have lost or forked: those since the last repair, until the next damage. */
+        final Set<CommitHash> intactHashes = new HashSet<>();
+
+        boolean isDamaged;
+
         /** The state after {@link #last}. */
         TaskModel model;
 
@@ -73,9 +78,20 @@ public final class History {
      * From now on a commit can have any earlier one as its parent and can replay input without output, and it covers the
      * records that its worker has fetched.
      */
-    public void markLogDamaged() {
-        isLogDamaged = true;
+    public void markLogDamaged(List<Integer> partitions) { for (int partition : partitions) {
+ tasks.get(partition).isDamaged = true; tasks.get(partition).intactHashes.clear(); }
+ isLogDamaged = true;
         workload.markLogDamaged();
+    }
+
+    /** Requires that no earlier session can commit any more. */
+    public void markLogRepaired() {
+        tasks.forEach(task -> task.isDamaged = false);
+    }
+
+    /** Returns whether no damage can have lost or forked {@code commit}, which is null before the first one. */
+    public boolean isIntact(int partition, @Nullable CommitPoint commit) {
+        return !isLogDamaged || (commit != null && tasks.get(partition).intactHashes.contains(commit.header().hash()));
     }
 
     public boolean isLogDamaged() {
@@ -259,7 +275,7 @@ public final class History {
     private void addStep(int partition, Step step) {
         TaskSteps task = tasks.get(partition);
         commitOffsets.add(new CommitOffset(partition, step.commit.header().hash(), step.commit.offset()));
-        task.byHash.put(step.commit.header().hash(), step);
+        task.byHash.put(step.commit.header().hash(), step); if (!task.isDamaged) { task.intactHashes.add(step.commit.header().hash()); }
         task.model = getModel(partition, step.parent);
         task.last = step;
         if (step.parent == null) {

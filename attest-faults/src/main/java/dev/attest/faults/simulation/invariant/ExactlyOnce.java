@@ -8,21 +8,18 @@ import dev.attest.store.CommitPoint;
 
 /**
  * Each commit is the child of the task's last one, and its outputs are exactly the model's results for the committed
- * input between their positions. After damage to the log, the oracle judges its choice of a parent. This invariant extends the {@link History}, so it precedes those that read it.
+ * input between their positions. Between damage and its repair, the oracle judges its choice of a parent. This invariant extends the {@link History}, so it precedes those that read it.
  */
 public record ExactlyOnce(History history) implements Invariant {
     @Override
     public void check(Event event) {
-        if (event instanceof Event.LogDamaged) {
-            history.markLogDamaged();
-        } else if (event instanceof Event.WorkerStarted started) {
+        if (event instanceof Event.LogDamaged damaged) { history.markLogDamaged(damaged.partitions()); } else if (event instanceof Event.LogRepaired || event instanceof Event.ResultsExact) { history.markLogRepaired(); } else if (event instanceof Event.WorkerStarted started) {
             history.addWorker(started.id(), started.fetchedRecords());
         } else if (event instanceof Event.Committed committed) {
             CommitPoint last = history.getLastCommit(committed.partition());
             CommitHeader header = committed.commit().header();
             Invariant.require(
-                    history.isLogDamaged()
-                            || (header.parentHash()
+                    !history.isIntact(committed.partition(), last) || (header.parentHash()
                                             .equals(
                                                     last == null
                                                             ? CommitHash.NONE

@@ -15,7 +15,7 @@ public final class IntactDiskIsNotRebuilt implements Invariant {
     private final SimulatedCluster cluster;
     private final String changelogTopic;
     private final Map<String, PhaseName> phases = new HashMap<>();
-    private final Set<Integer> damagedPartitions = new HashSet<>();
+    
 
     public IntactDiskIsNotRebuilt(SimulatedCluster cluster, String changelogTopic) {
         this.cluster = cluster;
@@ -24,13 +24,11 @@ public final class IntactDiskIsNotRebuilt implements Invariant {
 
     @Override
     public void check(Event event) {
-        if (event instanceof Event.LogDamaged damaged) {
-            damagedPartitions.addAll(damaged.partitions());
-        } else if (event instanceof Event.Transitioned transition) {
+        if (event instanceof Event.Transitioned transition) {
             phases.put(transition.copy().toString(), transition.to());
         } else if (event instanceof Event.Wiping wiping
                 && !wiping.copy().isDamaged()
-                && !damagedPartitions.contains(wiping.copy().partition())) {
+                ) {
             CommitPoint commit = wiping.lastCommit();
             long logStart = cluster.getPartition(
                             new TopicPartition(changelogTopic, wiping.copy().partition()))

@@ -1,28 +1,42 @@
 package dev.attest.faults.simulation.invariant;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Comparator;
 import dev.attest.faults.simulation.history.Event;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** A task's outputs stand in each output partition in the order of its commits, which is the order of its input. After damage, the oracle checks this. */
+/**
+ * A task's outputs stand in each output partition in the order of its commits, which is the order of its input. A later leader
+ * epoch can reuse offsets.
+ */
 public final class OutputsAreOrdered implements Invariant {
+    private static final Comparator<ConsumerRecord<byte[], byte[]>> LOG_ORDER =
+            Comparator.<ConsumerRecord<byte[], byte[]>>comparingInt(record -> record.leaderEpoch().orElse(0)).thenComparingLong(ConsumerRecord::offset);
+
     private record Route(int sourcePartition, String topic, int partition) {}
 
-    private final Map<Route, Long> lastOffsets = new HashMap<>();
+    private final Map<Route, ConsumerRecord<byte[], byte[]>> lastOutputs = new HashMap<>();
 
-    private boolean isLogDamaged;
+    /** The tasks whose next commit can have outputs in a deleted topic. */
+    private final Set<Integer> uncheckedPartitions = new HashSet<>();
 
     @Override
     public void check(Event event) {
-        isLogDamaged |= event instanceof Event.LogDamaged;
-        if (event instanceof Event.Committed committed && !isLogDamaged) {
+        if (event instanceof Event.LogDamaged damaged && damaged.kind().matches("DELETE_(OUTPUT|MANAGED)")) {
+            lastOutputs.clear();
+            uncheckedPartitions.addAll(damaged.partitions());
+        } else if (event instanceof Event.Committed committed && !uncheckedPartitions.remove(committed.partition())) {
             for (ConsumerRecord<byte[], byte[]> output : committed.outputs()) {
                 Route route = new Route(committed.partition(), output.topic(), output.partition());
-                Long previous = lastOffsets.put(route, output.offset());
-                Invariant.require(
-                        previous == null || previous < output.offset(),
-                        () -> "offset " + output.offset() + " is committed after offset " + previous + " on " + route);
+                ConsumerRecord<byte[], byte[]> previous = lastOutputs.put(route, output);
+                if (previous != null) {
+                    Invariant.require(
+                        LOG_ORDER.compare(previous, output) < 0,
+                        () -> "offset " + output.offset() + " is committed after offset " + previous.offset() + " on " + route);
+                }
             }
         }
     }
