@@ -60,6 +60,9 @@ public final class Campaign implements Callable<Integer> {
     @Option(names = "--seeds", description = "Stop after this many seeds.")
     private long seedCount = Long.MAX_VALUE;
 
+    @Option(names = "--seconds", description = "Start no seed after this many seconds.")
+    private long maxSeconds = Long.MAX_VALUE;
+
     @Option(names = "--crashes", description = "Stop after this many crashes (default: ${DEFAULT-VALUE}).")
     private long crashCount = 1_000_000;
 
@@ -75,7 +78,9 @@ public final class Campaign implements Callable<Integer> {
             description = "Show this help.")
     boolean isHelpRequested;
 
-    public static void main(String[] arguments) {
+    private final long startNs = System.nanoTime();
+
+ public static void main(String[] arguments) {
         System.exit(new CommandLine(new Campaign()).execute(arguments));
     }
 
@@ -105,7 +110,7 @@ public final class Campaign implements Callable<Integer> {
             runSimulation(seed, System.out::println);
             return 0;
         }
-        long startNs = System.nanoTime();
+        
         Result result = runAllSeeds();
         result.coverage()
                 .getCounts()
@@ -114,7 +119,7 @@ public final class Campaign implements Callable<Integer> {
                 Locale.ROOT,
                 "%,d crashes in %d s; failed seeds: %s%n",
                 result.coverage().getCrashCount(),
-                Duration.ofNanos(System.nanoTime() - startNs).toSeconds(),
+                getElapsedSeconds(),
                 result.failures().isEmpty() ? "none" : result.failures().keySet());
         return result.failures().isEmpty() ? 0 : 1;
     }
@@ -157,8 +162,10 @@ public final class Campaign implements Callable<Integer> {
         return result;
     }
 
+    private long getElapsedSeconds() { return Duration.ofNanos(System.nanoTime() - startNs).toSeconds(); }
+
     private synchronized boolean isFinished(Result result) {
-        return result.coverage().getCrashCount() >= crashCount
+        return getElapsedSeconds() >= maxSeconds || result.coverage().getCrashCount() >= crashCount
                 || result.failures().size() >= failureCount;
     }
 

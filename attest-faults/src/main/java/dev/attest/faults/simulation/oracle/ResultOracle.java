@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation.oracle;
 
+import java.util.Objects;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.Step;
@@ -62,7 +63,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     private final Map<ConsumerRecord<byte[], byte[]>, ConsumerRecord<byte[], byte[]>> originals = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, Long> writeTimesMs = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, Content> contents = new HashMap<>();
-    private final Map<Step, Long> commitTimesMs = new HashMap<>();
+    private final Map<ConsumerRecord<byte[], byte[]>, Step> writingSteps = new HashMap<>();
+ private final Map<Step, Long> commitTimesMs = new HashMap<>();
 
     /** The imports that a commit has covered, so that the command has succeeded. */
     private final List<ConsumerRecord<byte[], byte[]>> confirmedImports = new ArrayList<>();
@@ -91,7 +93,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                     .filter(input -> topics.managed().contains(input.topic())
                             && !topics.outputs().contains(input.topic()))
                     .forEach(confirmedImports::add);
-            commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
+            committed.outputs().forEach(output -> writingSteps.put(output, step));
+ commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
             step.getResults()
                     .forEach(result -> getContent(committed.partition(), result)
                             .causes
@@ -236,11 +239,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         private void compareCounts(
                 List<Content> expected, List<ConsumerRecord<byte[], byte[]>> actual, Set<Content> unstable) {
             Map<Content, Integer> missingCounts = countContents(expected);
-            for (ConsumerRecord<byte[], byte[]> record : actual) {
-                Content content = getContent(record);
-                if (!missingCounts.containsKey(content)) {
-                    checkOrphan(record, content);
-                } else if (missingCounts.merge(content, -1, Integer::sum) < 0
+            for (ConsumerRecord<byte[], byte[]> record : actual) { Content content = getContent(record); 
+if (!missingCounts.containsKey(content)) { checkOrphan(record, content, content.causes); } else if (isResultOfLostInput(record)) { checkOrphan(record, content, Objects.requireNonNull(writingSteps.get(record)).listInputs().stream().map(ResultOracle.this::getOriginal).toList()); } else if (missingCounts.merge(content, -1, Integer::sum) < 0
                         && !isRepeatAccepted(
                                 content.route.task(), content.causes, writeTimesMs.getOrDefault(record, 0L))) {
                     differences.add(new Difference(
@@ -260,6 +260,12 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             });
         }
 
+        /** Different inputs can have equal results, such as those of a timer that each of them has set. */
+        private boolean isResultOfLostInput(ConsumerRecord<byte[], byte[]> record) {
+            Step step = writingSteps.get(record);
+            return step != null && !step.listInputs().isEmpty() && step.listInputs().stream().map(ResultOracle.this::getOriginal).noneMatch(steps::containsKey);
+        }
+
         private boolean isStored(Content content) {
             return storedContents
                     .computeIfAbsent(
@@ -271,9 +277,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         }
 
         /** Checks a readable result that the state does not imply. */
-        private void checkOrphan(ConsumerRecord<byte[], byte[]> record, Content content) {
+        private void checkOrphan(ConsumerRecord<byte[], byte[]> record, Content content, List<ConsumerRecord<byte[], byte[]>> inputs) {
             int task = content.route.task();
-            List<ConsumerRecord<byte[], byte[]>> inputs = content.causes;
+            
             long repeatTimeMs = inputs.stream()
                     .filter(steps::containsKey)
                     .map(steps::get)
