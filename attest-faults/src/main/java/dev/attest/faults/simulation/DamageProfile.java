@@ -14,13 +14,14 @@ import java.util.stream.Stream;
  * @param incidents in order, the kinds that occur together
  * @param isCheckpointed whether the run has one incident, before which every worker has a checkpoint of every last commit
  *     and after which no disk is lost. Unless results are lost, recovery must then be exact for all retained input, whatever a plan prints
+ * @param awaitsCutover whether the payments job starts with an import and a cut-over
  * @param hasSharedOutput whether the output of the payments job has another partition count than its input
  * @param endsAtHalt whether the run has no operator, so that it tests only the detection
  */
 record DamageProfile(
         List<List<Damage>> incidents,
         boolean isCheckpointed,
-        boolean hasImports,
+        boolean hasImports, boolean awaitsCutover,
         boolean hasSharedOutput,
         boolean endsAtHalt) {
     /** Combinations that a checkpoint on every disk makes recoverable, like each single kind. */
@@ -33,7 +34,7 @@ record DamageProfile(
             .toList();
 
     DamageProfile withoutOperator() {
-        return new DamageProfile(incidents, isCheckpointed, hasImports, hasSharedOutput, /* endsAtHalt= */ true);
+        return new DamageProfile(incidents, isCheckpointed, hasImports, awaitsCutover, hasSharedOutput, /* endsAtHalt= */ true);
     }
 
     boolean keepsStateAndResults() {
@@ -76,10 +77,8 @@ record DamageProfile(
 
     private static DamageProfile drawWorkloadOptions(
             Scheduler scheduler, List<List<Damage>> incidents, boolean isCheckpointed) {
-        return new DamageProfile(
-                incidents,
-                isCheckpointed,
-                scheduler.drawChance(0.4),
+        boolean hasImports = scheduler.drawChance(0.4);
+ return new DamageProfile( incidents, isCheckpointed, hasImports, hasImports && scheduler.drawChance(0.4),
                 scheduler.drawChance(0.2),
                 /* endsAtHalt= */ false);
     }

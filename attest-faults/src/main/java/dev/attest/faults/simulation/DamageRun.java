@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.oracle.PrintedLosses;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
@@ -55,7 +56,8 @@ final class DamageRun {
     private final Incidents incidents;
     private final Operator operator;
     private final Assumptions assumptions;
-    private int remainingRecoveryCount;
+    private final @Nullable MigrationCommands migration;
+ private int remainingRecoveryCount;
     private String lastHaltReason = "";
 
     DamageRun(Simulation simulation, History history, InputProducer producer, DamageProfile profile) {
@@ -87,7 +89,8 @@ final class DamageRun {
         assumptions = new Assumptions(environment, fleet);
         environment.recorder().addInvariant(assumptions::observeEvent);
         incidents = new Incidents(simulation, history, producer, generator);
-        operator = new Operator(environment, fleet, history, oracle);
+        migration = profile.hasImports() && environment.workload() instanceof PaymentsWorkload payments ? new MigrationCommands(simulation, payments) : null;
+ operator = new Operator(environment, fleet, history, oracle);
     }
 
     void run() {
@@ -106,8 +109,7 @@ final class DamageRun {
 
     private void runIncidents() {
         producer.start(environment.scenario().maxInputGapMs());
-        runFaults();
-        simulation.awaitResults();
+        importTotals(profile.awaitsCutover()); runFaults(); simulation.awaitResults();
         for (int index = 0; index < profile.incidents().size(); index++) {
             incidents.runIncident(profile.incidents().get(index), profile.isCheckpointed());
             remainingRecoveryCount += profile.isCheckpointed() ? 1 : MAX_RECOVERY_COUNT;
@@ -118,13 +120,19 @@ final class DamageRun {
             generator.createMissingTopics();
             // Otherwise the next incident meets halted tasks, or damage that no worker has found yet.
             boolean isResolvedNow = index == profile.incidents().size() - 1 || scheduler.drawChance(0.6);
-            if (isResolvedNow && !resolveHalts()) {
-                return;
-            }
+            if (isResolvedNow && !resolveHalts()) { return; } else if (isResolvedNow && index < profile.incidents().size() - 1) { importTotals(/* awaitsCutover= */ false); }
         }
         fleet.crashAll(true);
         if (resolveHalts()) {
             rebuildTasks();
+        }
+    }
+
+    private void importTotals(boolean awaitsCutover) {
+        if (migration != null) {
+            // The commands need the first worker's records on the control topic.
+            simulation.await("TasksStart", OUTCOME_TIMEOUT_MS, () -> streamTasks().allMatch(task -> fleet.countCopies(task, PhaseName.RUNNING) > 0));
+            migration.importTotals(awaitsCutover);
         }
     }
 

@@ -117,8 +117,8 @@ record Scenario(
                 scheduler.drawElement(List.of(3_000L, 10_000L)),
                 scheduler.drawElement(List.of(0L, 500L, 5_000L, 3_600_000L)),
                 scheduler.drawElement(List.of(1_000L, damage == null ? 30_000L : 8_000L)),
-                // Only the latest level records the history that shows lost results.
-                damage != null && !damage.keepsStateAndResults()
+                // Only the latest level records the history that shows lost results, and the phases of a cut-over.
+                damage != null && (!damage.keepsStateAndResults() || damage.awaitsCutover())
                         ? FeatureLevel.LATEST
                         : scheduler.drawElement(List.of(FeatureLevel.MINIMUM, FeatureLevel.LATEST)));
     }

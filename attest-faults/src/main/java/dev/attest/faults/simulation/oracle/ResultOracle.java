@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation.oracle;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlCodec;
 import java.util.Objects;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
@@ -66,8 +68,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     private final Map<ConsumerRecord<byte[], byte[]>, Step> writingSteps = new HashMap<>();
  private final Map<Step, Long> commitTimesMs = new HashMap<>();
 
-    /** The imports that a commit has covered, so that the command has succeeded. */
-    private final List<ConsumerRecord<byte[], byte[]>> confirmedImports = new ArrayList<>();
+    /** The imports that each record of the control topic confirms. They count while Kafka keeps that record. */
+    private final Map<ConsumerRecord<byte[], byte[]>, List<ConsumerRecord<byte[], byte[]>>> confirmedImports = new LinkedHashMap<>();
 
     private final Map<Route, Map<String, Content>> contentsByText = new HashMap<>();
     private final Map<Step, List<Content>> stepContents = new HashMap<>();
@@ -87,12 +89,14 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
     /** Must see each event after the {@link History} has. */
     public void observeEvent(Event event) {
-        if (event instanceof Event.Committed committed) {
+        if (event instanceof Event.IncidentEnded) {
+            confirmedImports.keySet().retainAll(cluster.listPartitions().stream()
+                    .filter(partition -> partition.getName().equals(topics.getControl()))
+                    .flatMap(partition -> partition.readCommitted(0).stream())
+                    .collect(Collectors.toSet()));
+        } else if (event instanceof Event.Committed committed) {
             Step step = history.getLastStep(committed.partition());
-            step.listInputs().stream()
-                    .filter(input -> topics.managed().contains(input.topic())
-                            && !topics.outputs().contains(input.topic()))
-                    .forEach(confirmedImports::add);
+            
             committed.outputs().forEach(output -> writingSteps.put(output, step));
  commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
             step.getResults()
@@ -110,8 +114,11 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             if (topics.outputs().contains(record.topic())) {
                 writeTimesMs.put(record, scheduler.getMonotonicMs());
             }
-            if (topics.inputs().contains(record.topic())) {
-                committedInputs
+            if (getPartition(record).equals(topics.getControl()) && record.value() != null && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.ConfirmedPosition confirmed) {
+ confirmedImports.put(record, history.listLineage(confirmed.partition()).stream().flatMap(step -> step.listInputs().stream())
+   .filter(input -> input.topic().equals(confirmed.topic()) && input.offset() < confirmed.position().offset()).toList());
+ }
+ if (topics.inputs().contains(record.topic())) { committedInputs
                         .computeIfAbsent(getPartition(record), name -> new ArrayList<>())
                         .add(record);
             }
@@ -208,7 +215,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             Stream.concat(
                             topics.inputs().stream()
                                     .flatMap(topic -> readers.readRecords(new TopicPartition(topic, task)).stream()),
-                            confirmedImports.stream().filter(input -> input.partition() == task))
+                            confirmedImports.values().stream().flatMap(List::stream).filter(input -> input.partition() == task))
                     .filter(input -> !steps.containsKey(getOriginal(input))
                             && !isAccepted(Deviation.Kind.LOST_INPUT, task, List.of(getOriginal(input))))
                     .forEach(input ->

@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation.workload;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import dev.attest.payments.ImportContent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
@@ -82,10 +84,9 @@ final class PaymentsModel implements TaskModel {
         for (ConsumerRecord<byte[], byte[]> input :
                 inputs.values().stream().flatMap(List::stream).toList()) {
             if (!PaymentsWorkload.isPayment(input)) {
-                if (input.headers().lastHeader(PaymentsWorkload.INDEX_HEADER) != null) {
-                    getTotals(importedMerchants.get(PaymentsWorkload.getIndex(input)))
-                            .put(IMPORTED_CURRENCY, IMPORTED_TOTAL);
-                }
+                if (input.value() != null && ImportContent.hasTotals(input.value())) {
+ String batch = new String(input.value(), ISO_8859_1);
+ importedMerchants.stream().filter(batch::contains).forEach(merchant -> getTotals(merchant).put(IMPORTED_CURRENCY, IMPORTED_TOTAL)); }
                 continue;
             }
             String value = "{" + processPayment(input) + PARTITION_FIELD + input.partition();

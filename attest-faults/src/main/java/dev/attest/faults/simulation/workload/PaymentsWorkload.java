@@ -32,7 +32,7 @@ public final class PaymentsWorkload implements Workload {
     static final String INDEX_HEADER = "index";
     static final String OUTPUT_TOPIC = "totals";
 
-    private static final String INPUT_TOPIC = "payments";
+    public static final String INPUT_TOPIC = "payments";
     private static final List<Long> IMPLAUSIBLE_TIMESTAMPS_MS = List.of(
             -1L,
             Scheduler.START_EPOCH_MS / 1000,
@@ -123,11 +123,7 @@ public final class PaymentsWorkload implements Workload {
 
     /** Returns an import of the total of a new merchant. No payment has that merchant, so their order does not matter. */
     public ProducerRecord<byte[], byte[]> createImport(int partition) {
-        List<String> merchants = getImportedMerchants(partition);
-        Header index = new RecordHeader(
-                INDEX_HEADER, Integer.toString(merchants.size()).getBytes(UTF_8));
-        String merchant = findMerchant("imported-" + partition + "-" + merchants.size() + "-", partition);
-        merchants.add(merchant);
+        String merchant = addImportedMerchant(partition);
         ImportBatch batch = new ImportBatch();
         batch.addTotal(
                 merchant.getBytes(UTF_8),
@@ -138,8 +134,33 @@ public final class PaymentsWorkload implements Workload {
                 partition,
                 batch.getTimestampMs(),
                 null,
-                batch.toByteArray(),
-                List.of(index));
+                batch.toByteArray()); }
+
+    /** Like {@link #createImport}, for the lines of a CSV file with a total for some of the tasks. */
+    public List<String> createImportLines() {
+        List<String> lines = new ArrayList<>(List.of("merchant_id,currency,total_minor,payment_count"));
+        for (long count = 1 + scheduler.drawLogUniform(2L * taskCount); count > 0; count--) {
+            lines.add(addImportedMerchant(scheduler.getRandom().nextInt(taskCount)) + "," + PaymentsModel.IMPORTED_CURRENCY + ","
+                    + PaymentsModel.IMPORTED_TOTAL.totalMinor() + "," + PaymentsModel.IMPORTED_TOTAL.paymentCount());
+        }
+        return lines;
+    }
+
+    private String addImportedMerchant(int partition) {
+        List<String> merchants = getImportedMerchants(partition);
+        String merchant = findMerchant("imported-" + partition + "-" + merchants.size() + "-", partition);
+        merchants.add(merchant);
+        return merchant;
+    }
+
+    public Partitioner getPartitioner() {
+        return Partitioner.HASHES.get(merchantCount % Partitioner.HASHES.size());
+    }
+
+    /** Lets the workers that start from now on wait for a cut-over. */
+    public void awaitCutover() {
+        program = new ApplicationProgram(
+                Payments.createApplication(INPUT_TOPIC, OUTPUT_TOPIC, window, Partitioner.LEARNED, /* awaitsHandover= */ true), APPLICATION_ID);
     }
 
     private List<String> getImportedMerchants(int partition) {
@@ -193,7 +214,7 @@ public final class PaymentsWorkload implements Workload {
 
     /** Returns a merchant that this workload's hash puts in {@code partition}. */
     private String findMerchant(String merchantPrefix, int partition) {
-        Partitioner hash = Partitioner.HASHES.get(merchantCount % Partitioner.HASHES.size());
+        Partitioner hash = getPartitioner();
         return merchantsByPrefix.computeIfAbsent(
                 merchantPrefix,
                 prefix -> IntStream.iterate(100, suffix -> suffix + 1)

@@ -1,0 +1,128 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.migration.Cluster;
+import dev.attest.migration.Cutover;
+import dev.attest.migration.CutoverRequest;
+import dev.attest.migration.Importer;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCrash;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+
+/** Runs {@code attest import} and {@code attest cutover} on a payments job. Each is killed at random steps, and repeated. */
+final class MigrationCommands {
+    private interface Command {
+        void run(Cluster cluster) throws IOException, InterruptedException;
+    }
+
+    private static final PrintWriter OUTPUT = new PrintWriter(Writer.nullWriter());
+    private static final Duration TIMEOUT = Duration.ofMinutes(7);
+    private static final int MAX_KILL_COUNT = 3;
+
+    private final Simulation simulation;
+    private final Environment environment;
+    private final Scheduler scheduler;
+    private final PaymentsWorkload payments;
+    private final String applicationId;
+    private int fileCount;
+
+    MigrationCommands(Simulation simulation, PaymentsWorkload payments) {
+        this.simulation = simulation;
+        this.payments = payments;
+        environment = simulation.getEnvironment();
+        scheduler = environment.scheduler();
+        applicationId = environment.getTopics().applicationId();
+    }
+
+    /** Imports new totals, and ends a pending cut-over. Requires that no damage is left. */
+    void importTotals(boolean awaitsCutover) {
+        try {
+            Path directory = Files.createTempDirectory("attest-simulation");
+            Path archive = directory.resolve("files.zip");
+            // The commands write paths and file times to Kafka, so those must be the same in every run of a seed.
+            try (FileSystem files = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
+                Path file = Files.write(files.getPath("/totals-" + fileCount++ + ".csv"), payments.createImportLines());
+                Files.setLastModifiedTime(file, FileTime.fromMillis(Scheduler.START_EPOCH_MS));
+                runCommands(file, awaitsCutover);
+            } finally {
+                Files.deleteIfExists(archive);
+                Files.delete(directory);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void runCommands(Path file, boolean awaitsCutover) {
+        var request = new Importer.Request(
+                applicationId, PaymentsWorkload.INPUT_TOPIC, List.of(file), payments.getPartitioner(), file.resolveSibling("progress"), TIMEOUT, 1);
+        boolean mayStayOpen = !awaitsCutover && scheduler.drawChance(0.2);
+        runCommand("import", cluster -> Importer.importFiles(cluster, request, OUTPUT), mayStayOpen);
+        if (awaitsCutover) {
+            var cutover = new CutoverRequest(
+                    applicationId, PaymentsWorkload.INPUT_TOPIC, null, List.of(file), true, false, Set.of(), Set.of());
+            runCommand("cutover", cluster -> Cutover.runCutover(cluster, cutover, null, Optional::empty, OUTPUT), /* mayStayOpen= */ false);
+        }
+    }
+
+    /** While faults are injected, the command may also fail. Without them it must succeed. */
+    private void runCommand(String name, Command command, boolean mayStayOpen) {
+        simulation.startFaults(environment.scenario().faults());
+        boolean isComplete = false;
+        for (int count = scheduler.getRandom().nextInt(MAX_KILL_COUNT + 1); count > 0 && !isComplete; count--) {
+            boolean countsOnlyWrites = scheduler.drawChance(0.5);
+            AtomicLong stepCount = new AtomicLong(countsOnlyWrites ? scheduler.getRandom().nextInt(25) : scheduler.drawLogUniform(1_000));
+            long deadlineMs = scheduler.getMonotonicMs() + environment.scenario().faultPeriodMs();
+            try {
+                isComplete = runProcess(name, command, isWrite ->
+                        scheduler.getMonotonicMs() > deadlineMs || ((isWrite || !countsOnlyWrites) && stepCount.getAndDecrement() <= 0));
+            } catch (RuntimeException e) {
+                environment.recorder().note("failure of command: " + name, e.toString());
+            }
+        }
+        simulation.stopFaults();
+        if (!isComplete && !mayStayOpen) {
+            long deadlineMs = scheduler.getMonotonicMs() + TIMEOUT.toMillis();
+            try {
+                if (!runProcess(name, command, isWrite -> scheduler.getMonotonicMs() > deadlineMs)) {
+                    throw new IllegalStateException("it has not ended after " + TIMEOUT);
+                }
+            } catch (RuntimeException e) {
+                environment.recorder().recordViolation("RepeatedCommandSucceeds", name + ": " + e + "; " + simulation.getFleet().describeWorkers(), e);
+            }
+        }
+        environment.recorder().throwIfViolated();
+    }
+
+    /** Returns false if the process was killed. */
+    private boolean runProcess(String name, Command command, Predicate<Boolean> isKilledAtStep) {
+        environment.recorder().note("command: " + name, "");
+        MigrationProcess process = new MigrationProcess(environment.cluster(), scheduler, isKilledAtStep);
+        try {
+            command.run(process);
+            return true;
+        } catch (SimulatedCrash e) {
+            environment.recorder().note("crash in command: " + name, "");
+            return false;
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError(e);
+        } finally {
+            process.kill();
+        }
+    }
+}
