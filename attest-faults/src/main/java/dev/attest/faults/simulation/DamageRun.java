@@ -147,9 +147,7 @@ final class DamageRun {
         while (!awaitOutcome()) {
             environment.recorder().note("halted", fleet.describeWorkers());
             if (remainingRecoveryCount-- == 0) {
-                simulation.failProperty("RecoveryEndsTheHalt", lastHaltReason + "; " + fleet.describeWorkers());
-            }
-            if (scheduler.drawChance(0.3)) {
+                simulation.failProperty("RecoveryEndsTheHalt", (hasHaltRecord() ? lastHaltReason : "no halt is published") + "; " + fleet.describeWorkers()); } if (scheduler.drawChance(0.3)) {
                 // If the halt does not survive this, the oracle finds the results that it had prevented.
                 fleet.crashAll(true);
                 if (awaitOutcome()) {

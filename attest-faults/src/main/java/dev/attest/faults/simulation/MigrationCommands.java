@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import org.apache.kafka.common.utils.Utils;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
@@ -53,24 +54,23 @@ final class MigrationCommands {
     void importTotals(boolean awaitsCutover) {
         try {
             Path directory = Files.createTempDirectory("attest-simulation");
-            Path archive = directory.resolve("files.zip");
+            
             // The commands write paths and file times to Kafka, so those must be the same in every run of a seed.
-            try (FileSystem files = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
+            try (FileSystem files = FileSystems.newFileSystem(directory.resolve("files.zip"), Map.of("create", "true"))) {
                 Path file = Files.write(files.getPath("/totals-" + fileCount++ + ".csv"), payments.createImportLines());
                 Files.setLastModifiedTime(file, FileTime.fromMillis(Scheduler.START_EPOCH_MS));
-                runCommands(file, awaitsCutover);
+                runCommands(file, directory, awaitsCutover);
             } finally {
-                Files.deleteIfExists(archive);
-                Files.delete(directory);
+                Utils.delete(directory.toFile());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private void runCommands(Path file, boolean awaitsCutover) {
+    private void runCommands(Path file, Path progressDirectory, boolean awaitsCutover) {
         var request = new Importer.Request(
-                applicationId, PaymentsWorkload.INPUT_TOPIC, List.of(file), payments.getPartitioner(), file.resolveSibling("progress"), TIMEOUT, 1);
+                applicationId, PaymentsWorkload.INPUT_TOPIC, List.of(file), payments.getPartitioner(), progressDirectory, TIMEOUT, 1);
         boolean mayStayOpen = !awaitsCutover && scheduler.drawChance(0.2);
         runCommand("import", cluster -> Importer.importFiles(cluster, request, OUTPUT), mayStayOpen);
         if (awaitsCutover) {
@@ -112,7 +112,7 @@ final class MigrationCommands {
     /** Returns false if the process was killed. */
     private boolean runProcess(String name, Command command, Predicate<Boolean> isKilledAtStep) {
         environment.recorder().note("command: " + name, "");
-        MigrationProcess process = new MigrationProcess(environment.cluster(), scheduler, isKilledAtStep);
+        MigrationProcess process = new MigrationProcess(environment.cluster(), scheduler, isKilledAtStep).useDefaultGroup();
         try {
             command.run(process);
             return true;

@@ -40,6 +40,7 @@ final class MigrationProcess implements Cluster {
     private final BlockingScheduling scheduling;
     private final List<SimulatedLog> logs = new ArrayList<>();
     private boolean isKilled;
+ private boolean hasDefaultGroup;
 
     /** The argument of {@code isKilledAtStep} tells whether the step is a write. */
     MigrationProcess(SimulatedCluster cluster, Scheduler scheduler, Predicate<Boolean> isKilledAtStep) {
@@ -47,6 +48,12 @@ final class MigrationProcess implements Cluster {
         this.scheduler = scheduler;
         this.isKilledAtStep = isKilledAtStep;
         scheduling = new BlockingScheduling(scheduler, () -> runStep(false));
+    }
+
+    /** Makes the process find the offsets of workers that connect without an application ID. */
+    MigrationProcess useDefaultGroup() {
+        hasDefaultGroup = true;
+        return this;
     }
 
     void kill() {
@@ -64,7 +71,7 @@ final class MigrationProcess implements Cluster {
 
     @Override
     public Log openLog(String applicationId) {
-        SimulatedLog log = cluster.connect(applicationId);
+        SimulatedLog log = hasDefaultGroup ? cluster.connect() : cluster.connect(applicationId);
         logs.add(log);
         runStep(false);
         return log;
@@ -163,7 +170,7 @@ final class MigrationProcess implements Cluster {
     @Override
     public Map<TopicPartition, Long> fetchGroupOffsets(String groupId) {
         runStep(false);
-        return cluster.getGroupOffsets(groupId).entrySet().stream()
+        return (hasDefaultGroup ? cluster.getGroupOffsets() : cluster.getGroupOffsets(groupId)).entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, entry -> entry.getValue().offset()));
     }
