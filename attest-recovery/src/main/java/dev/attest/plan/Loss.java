@@ -27,7 +27,9 @@ public record Loss(Kind kind, int task, List<InputRange> inputs, String descript
         /** The state lacks imported rows. */
         MISSING_IMPORTS,
         /** IDs stay in the window for longer than they would have. */
-        LATE_EXPIRY
+        LATE_EXPIRY,
+        /** Records that can be another application's are aborted. */
+        ABORTED_RECORDS
     }
 
     @Override

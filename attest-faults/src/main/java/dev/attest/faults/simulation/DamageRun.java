@@ -132,7 +132,7 @@ final class DamageRun {
         if (migration != null) {
             // The commands need the first worker's records on the control topic.
             simulation.await("TasksStart", OUTCOME_TIMEOUT_MS, () -> streamTasks().allMatch(task -> fleet.countCopies(task, PhaseName.RUNNING) > 0));
-            migration.importTotals(awaitsCutover);
+            migration.importTotals(awaitsCutover, history.isLogDamaged());
         }
     }
 

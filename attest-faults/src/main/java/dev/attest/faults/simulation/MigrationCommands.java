@@ -33,14 +33,15 @@ final class MigrationCommands {
 
     private static final PrintWriter OUTPUT = new PrintWriter(Writer.nullWriter());
     private static final Duration TIMEOUT = Duration.ofMinutes(7);
-    private static final int MAX_KILL_COUNT = 3;
+    private static final long DAMAGED_TIMEOUT_MS = 30_000;
+ private static final int MAX_KILL_COUNT = 3;
 
     private final Simulation simulation;
     private final Environment environment;
     private final Scheduler scheduler;
     private final PaymentsWorkload payments;
     private final String applicationId;
-    private int fileCount;
+    private int fileCount; private boolean isLogDamaged;
 
     MigrationCommands(Simulation simulation, PaymentsWorkload payments) {
         this.simulation = simulation;
@@ -50,8 +51,7 @@ final class MigrationCommands {
         applicationId = environment.getTopics().applicationId();
     }
 
-    /** Imports new totals, and ends a pending cut-over. Requires that no damage is left. */
-    void importTotals(boolean awaitsCutover) {
+    /** Imports new totals, and ends a pending cut-over. After damage, which no worker need have found yet, the import may fail. */ void importTotals(boolean awaitsCutover, boolean isLogDamaged) { this.isLogDamaged = isLogDamaged;
         try {
             Path directory = Files.createTempDirectory("attest-simulation");
             
@@ -88,15 +88,14 @@ final class MigrationCommands {
             boolean countsOnlyWrites = scheduler.drawChance(0.5);
             AtomicLong stepCount = new AtomicLong(countsOnlyWrites ? scheduler.getRandom().nextInt(25) : scheduler.drawLogUniform(1_000));
             long deadlineMs = scheduler.getMonotonicMs() + environment.scenario().faultPeriodMs();
-            try {
-                isComplete = runProcess(name, command, isWrite ->
+            isComplete = tryProcess(name, command, isWrite ->
                         scheduler.getMonotonicMs() > deadlineMs || ((isWrite || !countsOnlyWrites) && stepCount.getAndDecrement() <= 0));
-            } catch (RuntimeException e) {
-                environment.recorder().note("failure of command: " + name, e.toString());
-            }
+            
         }
         simulation.stopFaults();
-        if (!isComplete && !mayStayOpen) {
+        if (!isComplete && !mayStayOpen && isLogDamaged) {
+ long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
+ tryProcess(name, command, isWrite -> scheduler.getMonotonicMs() > deadlineMs); } else if (!isComplete && !mayStayOpen) {
             long deadlineMs = scheduler.getMonotonicMs() + TIMEOUT.toMillis();
             try {
                 if (!runProcess(name, command, isWrite -> scheduler.getMonotonicMs() > deadlineMs)) {
@@ -107,6 +106,12 @@ final class MigrationCommands {
             }
         }
         environment.recorder().throwIfViolated();
+    }
+
+    private boolean tryProcess(String name, Command command, Predicate<Boolean> isKilledAtStep) {
+        try {
+            return runProcess(name, command, isKilledAtStep);
+        } catch (RuntimeException e) { environment.recorder().note("failure of command: " + name, e.toString()); return false; }
     }
 
     /** Returns false if the process was killed. */
