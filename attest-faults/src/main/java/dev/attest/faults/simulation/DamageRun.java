@@ -41,7 +41,10 @@ final class DamageRun {
 
     private static final long POLL_INTERVAL_MS = 500;
 
-    /** Workers can find the parts of an incident one after another. */
+    /** The operator first waits for the tasks to read their earlier cut-over again. */
+ private static final long CUTOVER_DELAY_MS = 20_000;
+
+ /** Workers can find the parts of an incident one after another. */
     private static final int MAX_RECOVERY_COUNT = 3;
 
     private final Simulation simulation;
@@ -220,7 +223,7 @@ final class DamageRun {
         producer.appendToAll();
         long startMs = scheduler.getMonotonicMs();
         long stablePeriodMs = environment.scenario().settings().logCheckIntervalMs() + 2_000;
-        long exactSinceMs = Long.MAX_VALUE;
+        long exactSinceMs = Long.MAX_VALUE; boolean hasRepeatedCutover = false;
         while (true) {
             simulation.runFor(POLL_INTERVAL_MS + (scheduler.getMonotonicMs() - startMs) / 10);
             long nowMs = scheduler.getMonotonicMs();
@@ -248,7 +251,9 @@ final class DamageRun {
                                         .map(ResultOracle.Difference::description)
                                         .toList() + "; " + history.getBufferedCount()
                                 + " records are buffered, and the workers report " + fleet.describeWorkers());
-            } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
+            } else if (migration != null && !hasRepeatedCutover && nowMs - startMs > CUTOVER_DELAY_MS && areAllTasksRunning() && fleet.hasStall(Stall.Cause.HANDOVER)) {
+ hasRepeatedCutover = true; migration.repeatCutover();
+ } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
                 new ClockCorrection(environment, fleet, history, producer).correctSlowClocks();
             }
         }

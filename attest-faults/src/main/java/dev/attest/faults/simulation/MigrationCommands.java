@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.plan.AcceptanceRequiredException;
+import java.util.HashSet;
 import org.apache.kafka.common.utils.Utils;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
@@ -31,7 +33,7 @@ final class MigrationCommands {
         void run(Cluster cluster) throws IOException, InterruptedException;
     }
 
-    private static final PrintWriter OUTPUT = new PrintWriter(Writer.nullWriter());
+    
     private static final Duration TIMEOUT = Duration.ofMinutes(7);
     private static final long DAMAGED_TIMEOUT_MS = 30_000;
  private static final int MAX_KILL_COUNT = 3;
@@ -41,7 +43,8 @@ final class MigrationCommands {
     private final Scheduler scheduler;
     private final PaymentsWorkload payments;
     private final String applicationId;
-    private int fileCount; private boolean isLogDamaged;
+    private final PrintWriter output;
+ private int fileCount; private boolean isLogDamaged;
 
     MigrationCommands(Simulation simulation, PaymentsWorkload payments) {
         this.simulation = simulation;
@@ -49,6 +52,10 @@ final class MigrationCommands {
         environment = simulation.getEnvironment();
         scheduler = environment.scheduler();
         applicationId = environment.getTopics().applicationId();
+ output = new PrintWriter(Writer.nullWriter()) {
+    @Override
+    public void println(String line) { environment.recorder().note(RecoverProcess.PRINTED_LINE, line); }
+ };
     }
 
     /** Imports new totals, and ends a pending cut-over. After damage, which no worker need have found yet, the import may fail. */ void importTotals(boolean awaitsCutover, boolean isLogDamaged) { this.isLogDamaged = isLogDamaged;
@@ -72,12 +79,34 @@ final class MigrationCommands {
         var request = new Importer.Request(
                 applicationId, PaymentsWorkload.INPUT_TOPIC, List.of(file), payments.getPartitioner(), progressDirectory, TIMEOUT, 1);
         boolean mayStayOpen = !awaitsCutover && scheduler.drawChance(0.2);
-        runCommand("import", cluster -> Importer.importFiles(cluster, request, OUTPUT), mayStayOpen);
+        runCommand("import", cluster -> Importer.importFiles(cluster, request, output), mayStayOpen);
         if (awaitsCutover) {
-            var cutover = new CutoverRequest(
-                    applicationId, PaymentsWorkload.INPUT_TOPIC, null, List.of(file), true, false, Set.of(), Set.of());
-            runCommand("cutover", cluster -> Cutover.runCutover(cluster, cutover, null, Optional::empty, OUTPUT), /* mayStayOpen= */ false);
+            
+            runCommand("cutover", createCutover(List.of(file), Set.of()), /* mayStayOpen= */ false);
         }
+    }
+
+    /** Starts the tasks that have lost their cut-over with their state, and accepts each plan. */
+    void repeatCutover() {
+        Set<String> acceptedHashes = new HashSet<>();
+        long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
+        tryProcess("cutover", cluster -> {
+            while (true) {
+                try {
+                    createCutover(List.of(), acceptedHashes).run(cluster);
+                    return;
+                } catch (AcceptanceRequiredException e) {
+                    if (!acceptedHashes.add(e.getPlan().computeHash())) {
+                        throw e;
+                    }
+                }
+            }
+        }, isWrite -> scheduler.getMonotonicMs() > deadlineMs);
+    }
+
+    private Command createCutover(List<Path> imports, Set<String> acceptedHashes) {
+        var request = new CutoverRequest(applicationId, PaymentsWorkload.INPUT_TOPIC, null, imports, true, false, Set.of(), acceptedHashes);
+        return cluster -> Cutover.runCutover(cluster, request, null, Optional::empty, output);
     }
 
     /** While faults are injected, the command may also fail. Without them it must succeed. */
