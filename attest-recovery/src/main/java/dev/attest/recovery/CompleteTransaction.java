@@ -1,12 +1,12 @@
 package dev.attest.recovery;
 
-import dev.attest.control.HaltNote;
-import dev.attest.control.ControlRecord;
-import dev.attest.control.Definition;
-import dev.attest.control.Agreement;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.Tear;
+import dev.attest.control.Agreement;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
 import dev.attest.log.Topics;
 import dev.attest.plan.Loss;
 import java.util.ArrayList;
@@ -54,12 +54,19 @@ public final class CompleteTransaction {
             }
         }
         List<HangingTransaction> transactions = listUnstablePartitions(log).stream()
-                .flatMap(partition -> log.findHangingTransaction(partition, producerIds).or(() -> findForgottenTransaction(log, partition)).stream())
+                .flatMap(partition -> log
+                        .findHangingTransaction(partition, producerIds)
+                        .or(() -> findForgottenTransaction(log, partition))
+                        .stream())
                 .toList();
         for (HangingTransaction hanging : transactions) {
             if (hanging.partition().topic().equals(log.getTopics().getChangelog())) {
                 // The marker was the first record of a lost tail, and the evidence of later commits can be lost too.
-                log.addHalt(new ControlRecord.Halt(hanging.partition().partition(), hanging.partition() + " has lost its end", new HaltCause.LostCommits()).withNotes(Set.of(HaltNote.DIVERGED)));
+                log.addHalt(new ControlRecord.Halt(
+                                hanging.partition().partition(),
+                                hanging.partition() + " has lost its end",
+                                new HaltCause.LostCommits())
+                        .withNotes(Set.of(HaltNote.DIVERGED)));
             }
             log.addStep(
                     "end the hanging transaction at offset " + hanging.startOffset() + " of " + hanging.partition(),
@@ -74,20 +81,24 @@ public final class CompleteTransaction {
     /** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
     private static Optional<HangingTransaction> findForgottenTransaction(DamagedLog log, TopicPartition partition) {
         Agreement agreement = log.getControl().getAgreement();
-        Definition.TopicRole role = agreement == null ? null : agreement.getDefinition().topics().get(partition.topic());
+        Definition.TopicRole role =
+                agreement == null ? null : agreement.getDefinition().topics().get(partition.topic());
         boolean isChangelog = partition.topic().equals(log.getTopics().getChangelog());
         if (!isChangelog && (role == null || role == Definition.TopicRole.INPUT)) {
             return Optional.empty();
         }
-        Optional<HangingTransaction> found = log.waitForResult("the first open transaction of " + partition, log.findFirstOpenProducer(partition))
-                .filter(id -> log.waitForResult("the transaction coordinators", log.getSource().getLog().isForgottenProducer(id)))
+        Optional<HangingTransaction> found = log.waitForResult(
+                        "the first open transaction of " + partition, log.findFirstOpenProducer(partition))
+                .filter(id -> log.waitForResult(
+                        "the transaction coordinators", log.getSource().getLog().isForgottenProducer(id)))
                 .flatMap(id -> log.findHangingTransaction(partition, List.of(id)));
         found.filter(hanging -> !isChangelog && role == Definition.TopicRole.OUTPUT)
                 .ifPresent(hanging -> log.addImpliedLoss(new Loss(
                         Loss.Kind.ABORTED_RECORDS,
                         Loss.ALL_TASKS,
                         List.of(),
-                        "no coordinator knows the producer of the transaction at offset " + hanging.startOffset() + " of " + partition
+                        "no coordinator knows the producer of the transaction at offset " + hanging.startOffset()
+                                + " of " + partition
                                 + ". If it is another application's, that one loses those records")));
         return found;
     }

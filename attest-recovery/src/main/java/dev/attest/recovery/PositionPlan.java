@@ -351,7 +351,11 @@ final class PositionPlan {
         }
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
         checkEmptyOutput(task, resultsEnd);
-        if (task.lacksResults(log, progress)) { planMissingResults(task, resultsEnd); } else { checkResultsOfDeletedInput(task, resultsEnd); }
+        if (task.lacksResults(log, progress)) {
+            planMissingResults(task, resultsEnd);
+        } else {
+            checkResultsOfDeletedInput(task, resultsEnd);
+        }
         long offset = FormerPositions.getOffset(progress, topic);
         long startOffset = Math.max(offset, handoverEnd);
         if (startOffset < resultsEnd) {
@@ -370,20 +374,37 @@ final class PositionPlan {
                 && task.results().findRecord(0) == null
                 && (offset > resultsEnd
                         || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                        || !log.getTopicId(output).equals(Reseed.getIdsBeforeHalt(log, partition).apply(output)))
+                        || !log.getTopicId(output)
+                                .equals(Reseed.getIdsBeforeHalt(log, partition).apply(output)))
                 && SummaryReader.hasRecords(log, task.input(), offset, Long.MAX_VALUE)) {
-            log.addLoss(Loss.Kind.REPEATED_RESULTS, partition, policy.mayRepeat(), task.output()
-                    + " has no result. If it was recreated, lost commits can have written results for the input after offset " + offset + " to the former topic");
+            log.addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
+                    task.output()
+                            + " has no result. If it was recreated, lost commits can have written results for the input after offset "
+                            + offset + " to the former topic");
         }
     }
 
     /** Without the input, nothing tells its lost records from transaction markers, and the changelog can have lost the history for an audit. */
     private void checkResultsOfDeletedInput(TaskResults task, long resultsEnd) {
         InputPosition position = progress.positions().get(task.input().topic());
-        if (hasDiverged && !policy.isMatchConfirmed() && position != null && !FormerPositions.isFormer(position) && resultsEnd < position.offset()
-                && (resultsEnd < task.inputs().getStartOffset() || InputProbe.hasLostRecords(log, task.input(), position))) {
-            addLoss(Loss.Kind.MISSING_RESULTS, task.input(), resultsEnd, position.offset(), policy.maySkip() || policy.mayRepeat(),
-                    "its state is ahead of its results, and " + task.input() + " no longer has that input. Pass --skip-results to continue without them");
+        if (hasDiverged
+                && !policy.isMatchConfirmed()
+                && position != null
+                && !FormerPositions.isFormer(position)
+                && resultsEnd < position.offset()
+                && (resultsEnd < task.inputs().getStartOffset()
+                        || InputProbe.hasLostRecords(log, task.input(), position))) {
+            addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    task.input(),
+                    resultsEnd,
+                    position.offset(),
+                    policy.maySkip() || policy.mayRepeat(),
+                    "its state is ahead of its results, and " + task.input()
+                            + " no longer has that input. Pass --skip-results to continue without them");
         }
     }
 
@@ -416,7 +437,8 @@ final class PositionPlan {
                     obstacle + ". Pass --skip-results to continue without the missing results");
             return;
         }
-        if (task.results().findRecord(0) == null) { addLoss(
+        if (task.results().findRecord(0) == null) {
+            addLoss(
                     Loss.Kind.REPEATED_RESULTS,
                     task.input(),
                     resultsEnd,

@@ -157,7 +157,9 @@ final class LossSearch {
         }
         boolean isDeleted = trace.gapEndOffset() >= 0 && !trace.isAborted() && !trace.isOpen();
         // Once the search has found a loss, an election at the log start can also have lost what looks deleted.
-        if (isDeleted && (lossEnd < 0 || span.epochEnd() > logStart) && (!requiresProof
+        if (isDeleted
+                && (lossEnd < 0 || span.epochEnd() > logStart)
+                && (!requiresProof
                         || !intactProducerIds.isEmpty()
                         || (span.endOffset() <= span.epochEnd() && span.epochEnd() > logStart))) {
             return addIntactProducer(transaction.id.producerId(), span);

@@ -80,7 +80,7 @@ public final class Campaign implements Callable<Integer> {
 
     private final long startNs = System.nanoTime();
 
- public static void main(String[] arguments) {
+    public static void main(String[] arguments) {
         System.exit(new CommandLine(new Campaign()).execute(arguments));
     }
 
@@ -110,7 +110,7 @@ public final class Campaign implements Callable<Integer> {
             runSimulation(seed, System.out::println);
             return 0;
         }
-        
+
         Result result = runAllSeeds();
         result.coverage()
                 .getCounts()
@@ -162,10 +162,13 @@ public final class Campaign implements Callable<Integer> {
         return result;
     }
 
-    private long getElapsedSeconds() { return Duration.ofNanos(System.nanoTime() - startNs).toSeconds(); }
+    private long getElapsedSeconds() {
+        return Duration.ofNanos(System.nanoTime() - startNs).toSeconds();
+    }
 
     private synchronized boolean isFinished(Result result) {
-        return getElapsedSeconds() >= maxSeconds || result.coverage().getCrashCount() >= crashCount
+        return getElapsedSeconds() >= maxSeconds
+                || result.coverage().getCrashCount() >= crashCount
                 || result.failures().size() >= failureCount;
     }
 

@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 record DamageProfile(
         List<List<Damage>> incidents,
         boolean isCheckpointed,
-        boolean hasImports, boolean awaitsCutover,
+        boolean hasImports,
+        boolean awaitsCutover,
         boolean hasSharedOutput,
         boolean endsAtHalt) {
     /** Combinations that a checkpoint on every disk makes recoverable, like each single kind. */
@@ -34,7 +35,8 @@ record DamageProfile(
             .toList();
 
     DamageProfile withoutOperator() {
-        return new DamageProfile(incidents, isCheckpointed, hasImports, awaitsCutover, hasSharedOutput, /* endsAtHalt= */ true);
+        return new DamageProfile(
+                incidents, isCheckpointed, hasImports, awaitsCutover, hasSharedOutput, /* endsAtHalt= */ true);
     }
 
     boolean keepsStateAndResults() {
@@ -78,7 +80,11 @@ record DamageProfile(
     private static DamageProfile drawWorkloadOptions(
             Scheduler scheduler, List<List<Damage>> incidents, boolean isCheckpointed) {
         boolean hasImports = scheduler.drawChance(0.4);
- return new DamageProfile( incidents, isCheckpointed, hasImports, hasImports && scheduler.drawChance(0.4),
+        return new DamageProfile(
+                incidents,
+                isCheckpointed,
+                hasImports,
+                hasImports && scheduler.drawChance(0.4),
                 scheduler.drawChance(0.2),
                 /* endsAtHalt= */ false);
     }

@@ -1,7 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.faults.simulation.workload.PaymentsWorkload;
-import dev.attest.faults.simulation.oracle.PrintedLosses;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.Damage.Operation;
@@ -9,7 +7,9 @@ import dev.attest.faults.simulation.Damage.Target;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.oracle.PrintedLosses;
 import dev.attest.faults.simulation.oracle.ResultOracle;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.plan.RefusalException;
 import dev.attest.runtime.Stall;
 import dev.attest.task.PhaseName;
@@ -42,9 +42,9 @@ final class DamageRun {
     private static final long POLL_INTERVAL_MS = 500;
 
     /** The operator first waits for the tasks to read their earlier cut-over again. */
- private static final long CUTOVER_DELAY_MS = 20_000;
+    private static final long CUTOVER_DELAY_MS = 20_000;
 
- /** Workers can find the parts of an incident one after another. */
+    /** Workers can find the parts of an incident one after another. */
     private static final int MAX_RECOVERY_COUNT = 3;
 
     private final Simulation simulation;
@@ -60,7 +60,7 @@ final class DamageRun {
     private final Operator operator;
     private final Assumptions assumptions;
     private final @Nullable MigrationCommands migration;
- private int remainingRecoveryCount;
+    private int remainingRecoveryCount;
     private String lastHaltReason = "";
 
     DamageRun(Simulation simulation, History history, InputProducer producer, DamageProfile profile) {
@@ -84,16 +84,24 @@ final class DamageRun {
         environment.recorder().addInvariant(oracle::observeEvent);
         environment.recorder().addInvariant(event -> {
             if (event instanceof Event.VerdictGiven given && given.verdict().kind() == Verdict.Kind.HALT) {
-                lastHaltReason = given.verdict().reason(); } else if (event instanceof Event.Noted noted && noted.name().equals(RecoverProcess.PRINTED_LINE)) {
- PrintedLosses.describeKind(noted.detail()).ifPresent(kind -> environment.recorder().note("accepted: " + kind, ""));
- new PrintedLosses(environment.getTopics(), environment.scenario().taskCount()).parseDeviations(noted.detail()).forEach(oracle::acceptDeviation); }
+                lastHaltReason = given.verdict().reason();
+            } else if (event instanceof Event.Noted noted && noted.name().equals(RecoverProcess.PRINTED_LINE)) {
+                PrintedLosses.describeKind(noted.detail())
+                        .ifPresent(kind -> environment.recorder().note("accepted: " + kind, ""));
+                new PrintedLosses(
+                                environment.getTopics(), environment.scenario().taskCount())
+                        .parseDeviations(noted.detail())
+                        .forEach(oracle::acceptDeviation);
+            }
         });
         generator = new DamageGenerator(environment, fleet, history, oracle);
         assumptions = new Assumptions(environment, fleet);
         environment.recorder().addInvariant(assumptions::observeEvent);
         incidents = new Incidents(simulation, history, producer, generator);
-        migration = profile.hasImports() && environment.workload() instanceof PaymentsWorkload payments ? new MigrationCommands(simulation, payments) : null;
- operator = new Operator(environment, fleet, history, oracle);
+        migration = profile.hasImports() && environment.workload() instanceof PaymentsWorkload payments
+                ? new MigrationCommands(simulation, payments)
+                : null;
+        operator = new Operator(environment, fleet, history, oracle);
     }
 
     void run() {
@@ -112,7 +120,9 @@ final class DamageRun {
 
     private void runIncidents() {
         producer.start(environment.scenario().maxInputGapMs());
-        importTotals(profile.awaitsCutover()); runFaults(); simulation.awaitResults();
+        importTotals(profile.awaitsCutover());
+        runFaults();
+        simulation.awaitResults();
         for (int index = 0; index < profile.incidents().size(); index++) {
             incidents.runIncident(profile.incidents().get(index), profile.isCheckpointed());
             remainingRecoveryCount += profile.isCheckpointed() ? 1 : MAX_RECOVERY_COUNT;
@@ -123,7 +133,11 @@ final class DamageRun {
             generator.createMissingTopics();
             // Otherwise the next incident meets halted tasks, or damage that no worker has found yet.
             boolean isResolvedNow = index == profile.incidents().size() - 1 || scheduler.drawChance(0.6);
-            if (isResolvedNow && !resolveHalts()) { return; } else if (isResolvedNow && index < profile.incidents().size() - 1) { importTotals(/* awaitsCutover= */ false); }
+            if (isResolvedNow && !resolveHalts()) {
+                return;
+            } else if (isResolvedNow && index < profile.incidents().size() - 1) {
+                importTotals(/* awaitsCutover= */ false);
+            }
         }
         fleet.crashAll(true);
         if (resolveHalts()) {
@@ -134,7 +148,10 @@ final class DamageRun {
     private void importTotals(boolean awaitsCutover) {
         if (migration != null) {
             // The commands need the first worker's records on the control topic.
-            simulation.await("TasksStart", OUTCOME_TIMEOUT_MS, () -> streamTasks().allMatch(task -> fleet.countCopies(task, PhaseName.RUNNING) > 0));
+            simulation.await(
+                    "TasksStart",
+                    OUTCOME_TIMEOUT_MS,
+                    () -> streamTasks().allMatch(task -> fleet.countCopies(task, PhaseName.RUNNING) > 0));
             migration.importTotals(awaitsCutover, history.isLogDamaged());
         }
     }
@@ -150,7 +167,11 @@ final class DamageRun {
         while (!awaitOutcome()) {
             environment.recorder().note("halted", fleet.describeWorkers());
             if (remainingRecoveryCount-- == 0) {
-                simulation.failProperty("RecoveryEndsTheHalt", (hasHaltRecord() ? lastHaltReason : "no halt is published") + "; " + fleet.describeWorkers()); } if (scheduler.drawChance(0.3)) {
+                simulation.failProperty(
+                        "RecoveryEndsTheHalt",
+                        (hasHaltRecord() ? lastHaltReason : "no halt is published") + "; " + fleet.describeWorkers());
+            }
+            if (scheduler.drawChance(0.3)) {
                 // If the halt does not survive this, the oracle finds the results that it had prevented.
                 fleet.crashAll(true);
                 if (awaitOutcome()) {
@@ -223,7 +244,8 @@ final class DamageRun {
         producer.appendToAll();
         long startMs = scheduler.getMonotonicMs();
         long stablePeriodMs = environment.scenario().settings().logCheckIntervalMs() + 2_000;
-        long exactSinceMs = Long.MAX_VALUE; boolean hasRepeatedCutover = false;
+        long exactSinceMs = Long.MAX_VALUE;
+        boolean hasRepeatedCutover = false;
         while (true) {
             simulation.runFor(POLL_INTERVAL_MS + (scheduler.getMonotonicMs() - startMs) / 10);
             long nowMs = scheduler.getMonotonicMs();
@@ -251,9 +273,14 @@ final class DamageRun {
                                         .map(ResultOracle.Difference::description)
                                         .toList() + "; " + history.getBufferedCount()
                                 + " records are buffered, and the workers report " + fleet.describeWorkers());
-            } else if (migration != null && !hasRepeatedCutover && nowMs - startMs > CUTOVER_DELAY_MS && areAllTasksRunning() && fleet.hasStall(Stall.Cause.HANDOVER)) {
- hasRepeatedCutover = true; migration.repeatCutover();
- } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
+            } else if (migration != null
+                    && !hasRepeatedCutover
+                    && nowMs - startMs > CUTOVER_DELAY_MS
+                    && areAllTasksRunning()
+                    && fleet.hasStall(Stall.Cause.HANDOVER)) {
+                hasRepeatedCutover = true;
+                migration.repeatCutover();
+            } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
                 new ClockCorrection(environment, fleet, history, producer).correctSlowClocks();
             }
         }
@@ -278,7 +305,8 @@ final class DamageRun {
         boolean hasHaltedCopy = streamTasks().anyMatch(task -> fleet.countCopies(task, PhaseName.HALTED) > 0);
         return (!statuses.isEmpty() && statuses.stream().allMatch(status -> status.fault() != null))
                 || (hasHaltedCopy && (isOverdue || hasHaltRecord()))
-                || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION) || (isOverdue && fleet.hasStall(Stall.Cause.OPEN_INPUT_TRANSACTION))
+                || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION)
+                || (isOverdue && fleet.hasStall(Stall.Cause.OPEN_INPUT_TRANSACTION))
                 || (isOverdue && statuses.stream().anyMatch(status -> status.fault() != null));
     }
 

@@ -60,7 +60,10 @@ record Fleet(List<Machine> machines) {
         return listStatuses().stream()
                 .map(status -> status.id() + (status.fault() == null ? "" : " (" + status.fault() + ")") + " "
                         + status.report().copies().stream()
-                                .map(copy -> copy.partition() + "=" + copy.phase() + (copy.stall() == null ? "" : ":" + copy.stall().cause()))
+                                .map(copy -> copy.partition() + "=" + copy.phase()
+                                        + (copy.stall() == null
+                                                ? ""
+                                                : ":" + copy.stall().cause()))
                                 .toList())
                 .collect(Collectors.joining(", "));
     }

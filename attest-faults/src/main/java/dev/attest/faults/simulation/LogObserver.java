@@ -59,7 +59,7 @@ final class LogObserver implements SimulatedCluster.Listener {
         Topics topics = environment.getTopics();
         try {
             if (sessionId != null) {
-                recordTransaction(sessionId, tornShares.addTransaction(sessionId, records, isCommitted));
+                recordTransaction(tornShares.addTransaction(sessionId, records, isCommitted));
                 hasTransaction = true;
             }
             for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -97,7 +97,7 @@ final class LogObserver implements SimulatedCluster.Listener {
         }
     }
 
-    private void recordTransaction(UUID sessionId, List<ConsumerRecord<byte[], byte[]>> records) {
+    private void recordTransaction(List<ConsumerRecord<byte[], byte[]>> records) {
         SortedMap<Integer, List<CommitPoint>> operatorCommits = new TreeMap<>();
         Set<Integer> resetPartitions = new HashSet<>();
         Set<Integer> repeatedPartitions = new HashSet<>();

@@ -1,13 +1,11 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.plan.AcceptanceRequiredException;
-import java.util.HashSet;
-import org.apache.kafka.common.utils.Utils;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
 import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Importer;
+import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCrash;
 import java.io.IOException;
@@ -20,12 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.apache.kafka.common.utils.Utils;
 
 /** Runs {@code attest import} and {@code attest cutover} on a payments job. Each is killed at random steps, and repeated. */
 final class MigrationCommands {
@@ -33,10 +33,9 @@ final class MigrationCommands {
         void run(Cluster cluster) throws IOException, InterruptedException;
     }
 
-    
     private static final Duration TIMEOUT = Duration.ofMinutes(7);
     private static final long DAMAGED_TIMEOUT_MS = 30_000;
- private static final int MAX_KILL_COUNT = 3;
+    private static final int MAX_KILL_COUNT = 3;
 
     private final Simulation simulation;
     private final Environment environment;
@@ -44,7 +43,8 @@ final class MigrationCommands {
     private final PaymentsWorkload payments;
     private final String applicationId;
     private final PrintWriter output;
- private int fileCount; private boolean isLogDamaged;
+    private int fileCount;
+    private boolean isLogDamaged;
 
     MigrationCommands(Simulation simulation, PaymentsWorkload payments) {
         this.simulation = simulation;
@@ -52,18 +52,23 @@ final class MigrationCommands {
         environment = simulation.getEnvironment();
         scheduler = environment.scheduler();
         applicationId = environment.getTopics().applicationId();
- output = new PrintWriter(Writer.nullWriter()) {
-    @Override
-    public void println(String line) { environment.recorder().note(RecoverProcess.PRINTED_LINE, line); }
- };
+        output = new PrintWriter(Writer.nullWriter()) {
+            @Override
+            public void println(String line) {
+                environment.recorder().note(RecoverProcess.PRINTED_LINE, line);
+            }
+        };
     }
 
-    /** Imports new totals, and ends a pending cut-over. After damage, which no worker need have found yet, the import may fail. */ void importTotals(boolean awaitsCutover, boolean isLogDamaged) { this.isLogDamaged = isLogDamaged;
+    /** Imports new totals, and ends a pending cut-over. After damage, which no worker need have found yet, the import may fail. */
+    void importTotals(boolean awaitsCutover, boolean isLogDamaged) {
+        this.isLogDamaged = isLogDamaged;
         try {
             Path directory = Files.createTempDirectory("attest-simulation");
-            
+
             // The commands write paths and file times to Kafka, so those must be the same in every run of a seed.
-            try (FileSystem files = FileSystems.newFileSystem(directory.resolve("files.zip"), Map.of("create", "true"))) {
+            try (FileSystem files =
+                    FileSystems.newFileSystem(directory.resolve("files.zip"), Map.of("create", "true"))) {
                 Path file = Files.write(files.getPath("/totals-" + fileCount++ + ".csv"), payments.createImportLines());
                 Files.setLastModifiedTime(file, FileTime.fromMillis(Scheduler.START_EPOCH_MS));
                 runCommands(file, directory, awaitsCutover);
@@ -77,11 +82,17 @@ final class MigrationCommands {
 
     private void runCommands(Path file, Path progressDirectory, boolean awaitsCutover) {
         var request = new Importer.Request(
-                applicationId, PaymentsWorkload.INPUT_TOPIC, List.of(file), payments.getPartitioner(), progressDirectory, TIMEOUT, 1);
+                applicationId,
+                PaymentsWorkload.INPUT_TOPIC,
+                List.of(file),
+                payments.getPartitioner(),
+                progressDirectory,
+                TIMEOUT,
+                1);
         boolean mayStayOpen = !awaitsCutover && scheduler.drawChance(0.2);
         runCommand("import", cluster -> Importer.importFiles(cluster, request, output), mayStayOpen);
         if (awaitsCutover) {
-            
+
             runCommand("cutover", createCutover(List.of(file), Set.of()), /* mayStayOpen= */ false);
         }
     }
@@ -90,22 +101,26 @@ final class MigrationCommands {
     void repeatCutover() {
         Set<String> acceptedHashes = new HashSet<>();
         long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
-        tryProcess("cutover", cluster -> {
-            while (true) {
-                try {
-                    createCutover(List.of(), acceptedHashes).run(cluster);
-                    return;
-                } catch (AcceptanceRequiredException e) {
-                    if (!acceptedHashes.add(e.getPlan().computeHash())) {
-                        throw e;
+        tryProcess(
+                "cutover",
+                cluster -> {
+                    while (true) {
+                        try {
+                            createCutover(List.of(), acceptedHashes).run(cluster);
+                            return;
+                        } catch (AcceptanceRequiredException e) {
+                            if (!acceptedHashes.add(e.getPlan().computeHash())) {
+                                throw e;
+                            }
+                        }
                     }
-                }
-            }
-        }, isWrite -> scheduler.getMonotonicMs() > deadlineMs);
+                },
+                isWrite -> scheduler.getMonotonicMs() > deadlineMs);
     }
 
     private Command createCutover(List<Path> imports, Set<String> acceptedHashes) {
-        var request = new CutoverRequest(applicationId, PaymentsWorkload.INPUT_TOPIC, null, imports, true, false, Set.of(), acceptedHashes);
+        var request = new CutoverRequest(
+                applicationId, PaymentsWorkload.INPUT_TOPIC, null, imports, true, false, Set.of(), acceptedHashes);
         return cluster -> Cutover.runCutover(cluster, request, null, Optional::empty, output);
     }
 
@@ -115,23 +130,33 @@ final class MigrationCommands {
         boolean isComplete = false;
         for (int count = scheduler.getRandom().nextInt(MAX_KILL_COUNT + 1); count > 0 && !isComplete; count--) {
             boolean countsOnlyWrites = scheduler.drawChance(0.5);
-            AtomicLong stepCount = new AtomicLong(countsOnlyWrites ? scheduler.getRandom().nextInt(25) : scheduler.drawLogUniform(1_000));
-            long deadlineMs = scheduler.getMonotonicMs() + environment.scenario().faultPeriodMs();
-            isComplete = tryProcess(name, command, isWrite ->
-                        scheduler.getMonotonicMs() > deadlineMs || ((isWrite || !countsOnlyWrites) && stepCount.getAndDecrement() <= 0));
-            
+            AtomicLong stepCount = new AtomicLong(
+                    countsOnlyWrites ? scheduler.getRandom().nextInt(25) : scheduler.drawLogUniform(1_000));
+            long deadlineMs =
+                    scheduler.getMonotonicMs() + environment.scenario().faultPeriodMs();
+            isComplete = tryProcess(
+                    name,
+                    command,
+                    isWrite -> scheduler.getMonotonicMs() > deadlineMs
+                            || ((isWrite || !countsOnlyWrites) && stepCount.getAndDecrement() <= 0));
         }
         simulation.stopFaults();
         if (!isComplete && !mayStayOpen && isLogDamaged) {
- long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
- tryProcess(name, command, isWrite -> scheduler.getMonotonicMs() > deadlineMs); } else if (!isComplete && !mayStayOpen) {
+            long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
+            tryProcess(name, command, isWrite -> scheduler.getMonotonicMs() > deadlineMs);
+        } else if (!isComplete && !mayStayOpen) {
             long deadlineMs = scheduler.getMonotonicMs() + TIMEOUT.toMillis();
             try {
                 if (!runProcess(name, command, isWrite -> scheduler.getMonotonicMs() > deadlineMs)) {
                     throw new IllegalStateException("it has not ended after " + TIMEOUT);
                 }
             } catch (RuntimeException e) {
-                environment.recorder().recordViolation("RepeatedCommandSucceeds", name + ": " + e + "; " + simulation.getFleet().describeWorkers(), e);
+                environment
+                        .recorder()
+                        .recordViolation(
+                                "RepeatedCommandSucceeds",
+                                name + ": " + e + "; " + simulation.getFleet().describeWorkers(),
+                                e);
             }
         }
         environment.recorder().throwIfViolated();
@@ -140,13 +165,17 @@ final class MigrationCommands {
     private boolean tryProcess(String name, Command command, Predicate<Boolean> isKilledAtStep) {
         try {
             return runProcess(name, command, isKilledAtStep);
-        } catch (RuntimeException e) { environment.recorder().note("failure of command: " + name, e.toString()); return false; }
+        } catch (RuntimeException e) {
+            environment.recorder().note("failure of command: " + name, e.toString());
+            return false;
+        }
     }
 
     /** Returns false if the process was killed. */
     private boolean runProcess(String name, Command command, Predicate<Boolean> isKilledAtStep) {
         environment.recorder().note("command: " + name, "");
-        MigrationProcess process = new MigrationProcess(environment.cluster(), scheduler, isKilledAtStep).useDefaultGroup();
+        MigrationProcess process =
+                new MigrationProcess(environment.cluster(), scheduler, isKilledAtStep).useDefaultGroup();
         try {
             command.run(process);
             return true;

@@ -40,7 +40,7 @@ final class MigrationProcess implements Cluster {
     private final BlockingScheduling scheduling;
     private final List<SimulatedLog> logs = new ArrayList<>();
     private boolean isKilled;
- private boolean hasDefaultGroup;
+    private boolean hasDefaultGroup;
 
     /** The argument of {@code isKilledAtStep} tells whether the step is a write. */
     MigrationProcess(SimulatedCluster cluster, Scheduler scheduler, Predicate<Boolean> isKilledAtStep) {
@@ -170,9 +170,10 @@ final class MigrationProcess implements Cluster {
     @Override
     public Map<TopicPartition, Long> fetchGroupOffsets(String groupId) {
         runStep(false);
-        return (hasDefaultGroup ? cluster.getGroupOffsets() : cluster.getGroupOffsets(groupId)).entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().offset()));
+        return (hasDefaultGroup ? cluster.getGroupOffsets() : cluster.getGroupOffsets(groupId))
+                .entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, entry -> entry.getValue().offset()));
     }
 
     /** The simulated cluster has no group membership. */

@@ -68,8 +68,14 @@ final class NoStallIsSilent implements Invariant {
             return history.hasUnprocessedInput(task);
         }
         return environment.cluster().listPartitions().stream()
-                .filter(input -> input.getName().partition() == task && environment.getTopics().inputs().contains(input.getName().topic()))
-                .anyMatch(input -> !input.readCommitted(history.getFirstUnprocessed(input.getName().topic(), task)).isEmpty());
+                .filter(input -> input.getName().partition() == task
+                        && environment
+                                .getTopics()
+                                .inputs()
+                                .contains(input.getName().topic()))
+                .anyMatch(input -> !input.readCommitted(
+                                history.getFirstUnprocessed(input.getName().topic(), task))
+                        .isEmpty());
     }
 
     private void checkReports() {

@@ -2,10 +2,8 @@ package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
-import dev.attest.faults.simulation.oracle.Deviation;
 import dev.attest.faults.simulation.oracle.ResultOracle;
 import dev.attest.plan.AcceptanceRequiredException;
-import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
 import dev.attest.plan.RefusalException;
 import dev.attest.recovery.DamagedLog;
@@ -28,7 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Follows docs/runbook.md without knowing the damage: recovers each disk, resumes the tasks, and accepts every plan. Any
- * command can crash, and is then run again. 
+ * command can crash, and is then run again.
  */
 record Operator(Environment environment, Fleet fleet, History history, ResultOracle oracle) {
     private static final int MAX_ACCEPTANCE_COUNT = 20;
@@ -68,7 +66,6 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
             }
             if (round > 0 && !plans.isEmpty()) {
                 acceptedHashes.add(plans.get(0).computeHash());
-                
             }
         }
     }
@@ -134,7 +131,6 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                     throw new IllegalStateException(
                             name + " still fails after " + acceptedHashes.size() + " acceptances", e);
                 }
-                
             }
         }
     }
@@ -160,5 +156,4 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
             environment.recorder().throwIfViolated();
         }
     }
-
 }

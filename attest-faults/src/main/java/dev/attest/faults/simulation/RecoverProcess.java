@@ -35,7 +35,7 @@ import org.apache.kafka.common.TopicPartition;
 final class RecoverProcess implements RecoveryEnvironment {
     static final String PRINTED_LINE = "lines printed by recover";
 
- private static final long POLL_INTERVAL_MS = 5;
+    private static final long POLL_INTERVAL_MS = 5;
 
     /** The brokers' default maximum, which the command requests. {@code LargeReseedIT} checks that on Kafka. */
     private static final long TRANSACTION_TIMEOUT_MS = 900_000;

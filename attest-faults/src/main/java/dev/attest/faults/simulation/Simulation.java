@@ -141,8 +141,10 @@ public final class Simulation {
 
     private static PaymentsWorkload createPayments(Scheduler random, Scenario scenario) {
         PaymentsWorkload payments = new PaymentsWorkload(random, scenario.taskCount());
-        if (scenario.damage() != null && scenario.damage().awaitsCutover()) { payments.awaitCutover(); }
- return scenario.damage() != null && random.drawChance(0.5) ? payments.omitImplausibleTimestamps() : payments;
+        if (scenario.damage() != null && scenario.damage().awaitsCutover()) {
+            payments.awaitCutover();
+        }
+        return scenario.damage() != null && random.drawChance(0.5) ? payments.omitImplausibleTimestamps() : payments;
     }
 
     /** Runs to the end and returns what was reached, or throws {@link AssertionError} with the violated property. */

@@ -26,7 +26,12 @@ public sealed interface Event {
         public String toString() {
             CommitHeader header = commit.header();
             return "Committed[task " + partition + ", " + describe(commit) + ", claim " + header.claimOffset() + ", "
-                    + header.rebuildStart() + ", " + outputs.size() + " outputs, " + header.progress().positions().entrySet().stream().map(position -> position.getKey() + "@" + position.getValue().offset()).toList() + "]";
+                    + header.rebuildStart() + ", " + outputs.size() + " outputs, "
+                    + header.progress().positions().entrySet().stream()
+                            .map(position -> position.getKey() + "@"
+                                    + position.getValue().offset())
+                            .toList()
+                    + "]";
         }
     }
 

@@ -78,9 +78,12 @@ public final class History {
      * From now on a commit can have any earlier one as its parent and can replay input without output, and it covers the
      * records that its worker has fetched.
      */
-    public void markLogDamaged(List<Integer> partitions) { for (int partition : partitions) {
- tasks.get(partition).isDamaged = true; tasks.get(partition).intactHashes.clear(); }
- isLogDamaged = true;
+    public void markLogDamaged(List<Integer> partitions) {
+        for (int partition : partitions) {
+            tasks.get(partition).isDamaged = true;
+            tasks.get(partition).intactHashes.clear();
+        }
+        isLogDamaged = true;
         workload.markLogDamaged();
     }
 
@@ -91,7 +94,11 @@ public final class History {
 
     /** Returns whether no damage can have lost or forked {@code commit}, which is null before the first one. */
     public boolean isIntact(int partition, @Nullable CommitPoint commit) {
-        return !isLogDamaged || (commit != null && tasks.get(partition).intactHashes.contains(commit.header().hash()));
+        return !isLogDamaged
+                || (commit != null
+                        && tasks.get(partition)
+                                .intactHashes
+                                .contains(commit.header().hash()));
     }
 
     public boolean isLogDamaged() {
@@ -275,7 +282,10 @@ public final class History {
     private void addStep(int partition, Step step) {
         TaskSteps task = tasks.get(partition);
         commitOffsets.add(new CommitOffset(partition, step.commit.header().hash(), step.commit.offset()));
-        task.byHash.put(step.commit.header().hash(), step); if (!task.isDamaged) { task.intactHashes.add(step.commit.header().hash()); }
+        task.byHash.put(step.commit.header().hash(), step);
+        if (!task.isDamaged) {
+            task.intactHashes.add(step.commit.header().hash());
+        }
         task.model = getModel(partition, step.parent);
         task.last = step;
         if (step.parent == null) {

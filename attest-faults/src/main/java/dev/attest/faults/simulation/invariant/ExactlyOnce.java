@@ -13,13 +13,18 @@ import dev.attest.store.CommitPoint;
 public record ExactlyOnce(History history) implements Invariant {
     @Override
     public void check(Event event) {
-        if (event instanceof Event.LogDamaged damaged) { history.markLogDamaged(damaged.partitions()); } else if (event instanceof Event.LogRepaired || event instanceof Event.ResultsExact) { history.markLogRepaired(); } else if (event instanceof Event.WorkerStarted started) {
+        if (event instanceof Event.LogDamaged damaged) {
+            history.markLogDamaged(damaged.partitions());
+        } else if (event instanceof Event.LogRepaired || event instanceof Event.ResultsExact) {
+            history.markLogRepaired();
+        } else if (event instanceof Event.WorkerStarted started) {
             history.addWorker(started.id(), started.fetchedRecords());
         } else if (event instanceof Event.Committed committed) {
             CommitPoint last = history.getLastCommit(committed.partition());
             CommitHeader header = committed.commit().header();
             Invariant.require(
-                    !history.isIntact(committed.partition(), last) || (header.parentHash()
+                    !history.isIntact(committed.partition(), last)
+                            || (header.parentHash()
                                             .equals(
                                                     last == null
                                                             ? CommitHash.NONE

@@ -5,9 +5,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /** A placed copy is wiped only if a fault has changed its files or the log start has passed its last commit. */
@@ -15,7 +13,6 @@ public final class IntactDiskIsNotRebuilt implements Invariant {
     private final SimulatedCluster cluster;
     private final String changelogTopic;
     private final Map<String, PhaseName> phases = new HashMap<>();
-    
 
     public IntactDiskIsNotRebuilt(SimulatedCluster cluster, String changelogTopic) {
         this.cluster = cluster;
@@ -26,9 +23,7 @@ public final class IntactDiskIsNotRebuilt implements Invariant {
     public void check(Event event) {
         if (event instanceof Event.Transitioned transition) {
             phases.put(transition.copy().toString(), transition.to());
-        } else if (event instanceof Event.Wiping wiping
-                && !wiping.copy().isDamaged()
-                ) {
+        } else if (event instanceof Event.Wiping wiping && !wiping.copy().isDamaged()) {
             CommitPoint commit = wiping.lastCommit();
             long logStart = cluster.getPartition(
                             new TopicPartition(changelogTopic, wiping.copy().partition()))

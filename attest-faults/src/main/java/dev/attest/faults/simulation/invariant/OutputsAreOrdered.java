@@ -1,11 +1,11 @@
 package dev.attest.faults.simulation.invariant;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Comparator;
 import dev.attest.faults.simulation.history.Event;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -14,7 +14,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 public final class OutputsAreOrdered implements Invariant {
     private static final Comparator<ConsumerRecord<byte[], byte[]>> LOG_ORDER =
-            Comparator.<ConsumerRecord<byte[], byte[]>>comparingInt(record -> record.leaderEpoch().orElse(0)).thenComparingLong(ConsumerRecord::offset);
+            Comparator.<ConsumerRecord<byte[], byte[]>>comparingInt(
+                            record -> record.leaderEpoch().orElse(0))
+                    .thenComparingLong(ConsumerRecord::offset);
 
     private record Route(int sourcePartition, String topic, int partition) {}
 
@@ -34,8 +36,9 @@ public final class OutputsAreOrdered implements Invariant {
                 ConsumerRecord<byte[], byte[]> previous = lastOutputs.put(route, output);
                 if (previous != null) {
                     Invariant.require(
-                        LOG_ORDER.compare(previous, output) < 0,
-                        () -> "offset " + output.offset() + " is committed after offset " + previous.offset() + " on " + route);
+                            LOG_ORDER.compare(previous, output) < 0,
+                            () -> "offset " + output.offset() + " is committed after offset " + previous.offset()
+                                    + " on " + route);
                 }
             }
         }

@@ -16,7 +16,9 @@ public record VerifiedStateIsLastCommit(History history) implements Invariant {
             CommitPoint commit = verified.store().getLastCommit();
             CommitPoint next = history.getNextCommit(partition, commit);
             Invariant.require(
-                    next == null || !history.isIntact(partition, next) || history.getClaimOffset(next) > verified.claimOffset(),
+                    next == null
+                            || !history.isIntact(partition, next)
+                            || history.getClaimOffset(next) > verified.claimOffset(),
                     () -> "the store lacks " + next);
             history.checkState(partition, verified.store().readCommitted(), commit);
         }

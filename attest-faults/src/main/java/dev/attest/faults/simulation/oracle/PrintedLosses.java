@@ -1,43 +1,53 @@
 package dev.attest.faults.simulation.oracle;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import dev.attest.log.Topics;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads the losses that a command prints before it applies a plan. Nothing else excuses a difference. */
 public record PrintedLosses(Topics topics, int taskCount) {
-    private static final Pattern LOSS = Pattern.compile("Accepted: (?:Every task|Task (\\d+)), (\\w+ \\w+)( for [^:]*)?: .*", Pattern.DOTALL);
+    private static final Pattern LOSS =
+            Pattern.compile("Accepted: (?:Every task|Task (\\d+)), (\\w+ \\w+)( for [^:]*)?: .*", Pattern.DOTALL);
     private static final Pattern RANGE = Pattern.compile("offsets (\\d+) to (-?\\d+) of ([\\w.-]+)-(\\d+)");
 
     /** Returns the kind of the loss in {@code line}, and whether it names no input, or nothing for another line. */
     public static Optional<String> describeKind(String line) {
         Matcher loss = LOSS.matcher(line);
-        return loss.matches() ? Optional.of(loss.group(2) + (loss.group(3) == null ? ", unbounded" : "")) : Optional.empty();
+        return loss.matches()
+                ? Optional.of(loss.group(2) + (loss.group(3) == null ? ", unbounded" : ""))
+                : Optional.empty();
     }
 
     public List<Deviation> parseDeviations(String line) {
         Matcher loss = LOSS.matcher(line);
-        return !loss.matches() ? List.of() : listKinds(loss.group(2)).stream().flatMap(kind -> parseRanges(loss, kind)).toList();
+        return !loss.matches()
+                ? List.of()
+                : listKinds(loss.group(2)).stream()
+                        .flatMap(kind -> parseRanges(loss, kind))
+                        .toList();
     }
 
     private Stream<Deviation> parseRanges(Matcher loss, Deviation.Kind kind) {
         if (loss.group(3) != null) {
-            return RANGE.matcher(loss.group(3)).results().map(range -> new Deviation(
-                    kind,
-                    new TopicPartition(range.group(3), Integer.parseInt(range.group(4))),
-                    Long.parseLong(range.group(1)),
-                    Long.parseLong(range.group(2)) + 1));
+            return RANGE.matcher(loss.group(3))
+                    .results()
+                    .map(range -> new Deviation(
+                            kind,
+                            new TopicPartition(range.group(3), Integer.parseInt(range.group(4))),
+                            Long.parseLong(range.group(1)),
+                            Long.parseLong(range.group(2)) + 1));
         }
         List<String> inputs = loss.group(2).equals("missing imports") ? topics.managed() : topics.inputs();
         return IntStream.range(0, taskCount)
                 .filter(task -> loss.group(1) == null || Integer.parseInt(loss.group(1)) == task)
                 .boxed()
-                .flatMap(task -> inputs.stream().map(topic -> new Deviation(kind, new TopicPartition(topic, task), 0, Long.MAX_VALUE)));
+                .flatMap(task -> inputs.stream()
+                        .map(topic -> new Deviation(kind, new TopicPartition(topic, task), 0, Long.MAX_VALUE)));
     }
 
     private static List<Deviation.Kind> listKinds(String lossKind) {

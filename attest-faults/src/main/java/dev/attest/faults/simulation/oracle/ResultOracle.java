@@ -1,8 +1,7 @@
 package dev.attest.faults.simulation.oracle;
 
-import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlCodec;
-import java.util.Objects;
+import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.Step;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -66,10 +66,11 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     private final Map<ConsumerRecord<byte[], byte[]>, Long> writeTimesMs = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, Content> contents = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, Step> writingSteps = new HashMap<>();
- private final Map<Step, Long> commitTimesMs = new HashMap<>();
+    private final Map<Step, Long> commitTimesMs = new HashMap<>();
 
     /** The imports that each record of the control topic confirms. They count while Kafka keeps that record. */
-    private final Map<ConsumerRecord<byte[], byte[]>, List<ConsumerRecord<byte[], byte[]>>> confirmedImports = new LinkedHashMap<>();
+    private final Map<ConsumerRecord<byte[], byte[]>, List<ConsumerRecord<byte[], byte[]>>> confirmedImports =
+            new LinkedHashMap<>();
 
     private final Map<Route, Map<String, Content>> contentsByText = new HashMap<>();
     private final Map<Step, List<Content>> stepContents = new HashMap<>();
@@ -90,15 +91,17 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     /** Must see each event after the {@link History} has. */
     public void observeEvent(Event event) {
         if (event instanceof Event.IncidentEnded) {
-            confirmedImports.keySet().retainAll(cluster.listPartitions().stream()
-                    .filter(partition -> partition.getName().equals(topics.getControl()))
-                    .flatMap(partition -> partition.readCommitted(0).stream())
-                    .collect(Collectors.toSet()));
+            confirmedImports
+                    .keySet()
+                    .retainAll(cluster.listPartitions().stream()
+                            .filter(partition -> partition.getName().equals(topics.getControl()))
+                            .flatMap(partition -> partition.readCommitted(0).stream())
+                            .collect(Collectors.toSet()));
         } else if (event instanceof Event.Committed committed) {
             Step step = history.getLastStep(committed.partition());
-            
+
             committed.outputs().forEach(output -> writingSteps.put(output, step));
- commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
+            commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
             step.getResults()
                     .forEach(result -> getContent(committed.partition(), result)
                             .causes
@@ -114,11 +117,19 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             if (topics.outputs().contains(record.topic())) {
                 writeTimesMs.put(record, scheduler.getMonotonicMs());
             }
-            if (getPartition(record).equals(topics.getControl()) && record.value() != null && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.ConfirmedPosition confirmed) {
- confirmedImports.put(record, history.listLineage(confirmed.partition()).stream().flatMap(step -> step.listInputs().stream())
-   .filter(input -> input.topic().equals(confirmed.topic()) && input.offset() < confirmed.position().offset()).toList());
- }
- if (topics.inputs().contains(record.topic())) { committedInputs
+            if (getPartition(record).equals(topics.getControl())
+                    && record.value() != null
+                    && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.ConfirmedPosition confirmed) {
+                confirmedImports.put(
+                        record,
+                        history.listLineage(confirmed.partition()).stream()
+                                .flatMap(step -> step.listInputs().stream())
+                                .filter(input -> input.topic().equals(confirmed.topic())
+                                        && input.offset() < confirmed.position().offset())
+                                .toList());
+            }
+            if (topics.inputs().contains(record.topic())) {
+                committedInputs
                         .computeIfAbsent(getPartition(record), name -> new ArrayList<>())
                         .add(record);
             }
@@ -215,7 +226,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             Stream.concat(
                             topics.inputs().stream()
                                     .flatMap(topic -> readers.readRecords(new TopicPartition(topic, task)).stream()),
-                            confirmedImports.values().stream().flatMap(List::stream).filter(input -> input.partition() == task))
+                            confirmedImports.values().stream()
+                                    .flatMap(List::stream)
+                                    .filter(input -> input.partition() == task))
                     .filter(input -> !steps.containsKey(getOriginal(input))
                             && !isAccepted(Deviation.Kind.LOST_INPUT, task, List.of(getOriginal(input))))
                     .forEach(input ->
@@ -246,8 +259,18 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         private void compareCounts(
                 List<Content> expected, List<ConsumerRecord<byte[], byte[]>> actual, Set<Content> unstable) {
             Map<Content, Integer> missingCounts = countContents(expected);
-            for (ConsumerRecord<byte[], byte[]> record : actual) { Content content = getContent(record); 
-if (!missingCounts.containsKey(content)) { checkOrphan(record, content, content.causes); } else if (isResultOfLostInput(record)) { checkOrphan(record, content, Objects.requireNonNull(writingSteps.get(record)).listInputs().stream().map(ResultOracle.this::getOriginal).toList()); } else if (missingCounts.merge(content, -1, Integer::sum) < 0
+            for (ConsumerRecord<byte[], byte[]> record : actual) {
+                Content content = getContent(record);
+                if (!missingCounts.containsKey(content)) {
+                    checkOrphan(record, content, content.causes);
+                } else if (isResultOfLostInput(record)) {
+                    checkOrphan(
+                            record,
+                            content,
+                            Objects.requireNonNull(writingSteps.get(record)).listInputs().stream()
+                                    .map(ResultOracle.this::getOriginal)
+                                    .toList());
+                } else if (missingCounts.merge(content, -1, Integer::sum) < 0
                         && !isRepeatAccepted(
                                 content.route.task(), content.causes, writeTimesMs.getOrDefault(record, 0L))) {
                     differences.add(new Difference(
@@ -270,7 +293,11 @@ if (!missingCounts.containsKey(content)) { checkOrphan(record, content, content.
         /** Different inputs can have equal results, such as those of a timer that each of them has set. */
         private boolean isResultOfLostInput(ConsumerRecord<byte[], byte[]> record) {
             Step step = writingSteps.get(record);
-            return step != null && !step.listInputs().isEmpty() && step.listInputs().stream().map(ResultOracle.this::getOriginal).noneMatch(steps::containsKey);
+            return step != null
+                    && !step.listInputs().isEmpty()
+                    && step.listInputs().stream()
+                            .map(ResultOracle.this::getOriginal)
+                            .noneMatch(steps::containsKey);
         }
 
         private boolean isStored(Content content) {
@@ -284,9 +311,10 @@ if (!missingCounts.containsKey(content)) { checkOrphan(record, content, content.
         }
 
         /** Checks a readable result that the state does not imply. */
-        private void checkOrphan(ConsumerRecord<byte[], byte[]> record, Content content, List<ConsumerRecord<byte[], byte[]>> inputs) {
+        private void checkOrphan(
+                ConsumerRecord<byte[], byte[]> record, Content content, List<ConsumerRecord<byte[], byte[]>> inputs) {
             int task = content.route.task();
-            
+
             long repeatTimeMs = inputs.stream()
                     .filter(steps::containsKey)
                     .map(steps::get)

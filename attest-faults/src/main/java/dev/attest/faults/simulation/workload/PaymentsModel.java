@@ -1,12 +1,12 @@
 package dev.attest.faults.simulation.workload;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.attest.payments.ImportContent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.CommittedState;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.faults.simulation.workload.PaymentsWorkload.Payment;
+import dev.attest.payments.ImportContent;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
 import dev.attest.testkit.simulation.Scheduler;
@@ -85,8 +85,11 @@ final class PaymentsModel implements TaskModel {
                 inputs.values().stream().flatMap(List::stream).toList()) {
             if (!PaymentsWorkload.isPayment(input)) {
                 if (input.value() != null && ImportContent.hasTotals(input.value())) {
- String batch = new String(input.value(), ISO_8859_1);
- importedMerchants.stream().filter(batch::contains).forEach(merchant -> getTotals(merchant).put(IMPORTED_CURRENCY, IMPORTED_TOTAL)); }
+                    String batch = new String(input.value(), ISO_8859_1);
+                    importedMerchants.stream()
+                            .filter(batch::contains)
+                            .forEach(merchant -> getTotals(merchant).put(IMPORTED_CURRENCY, IMPORTED_TOTAL));
+                }
                 continue;
             }
             String value = "{" + processPayment(input) + PARTITION_FIELD + input.partition();

@@ -134,14 +134,16 @@ public final class PaymentsWorkload implements Workload {
                 partition,
                 batch.getTimestampMs(),
                 null,
-                batch.toByteArray()); }
+                batch.toByteArray());
+    }
 
     /** Like {@link #createImport}, for the lines of a CSV file with a total for some of the tasks. */
     public List<String> createImportLines() {
         List<String> lines = new ArrayList<>(List.of("merchant_id,currency,total_minor,payment_count"));
         for (long count = 1 + scheduler.drawLogUniform(2L * taskCount); count > 0; count--) {
-            lines.add(addImportedMerchant(scheduler.getRandom().nextInt(taskCount)) + "," + PaymentsModel.IMPORTED_CURRENCY + ","
-                    + PaymentsModel.IMPORTED_TOTAL.totalMinor() + "," + PaymentsModel.IMPORTED_TOTAL.paymentCount());
+            lines.add(addImportedMerchant(scheduler.getRandom().nextInt(taskCount)) + ","
+                    + PaymentsModel.IMPORTED_CURRENCY + "," + PaymentsModel.IMPORTED_TOTAL.totalMinor() + ","
+                    + PaymentsModel.IMPORTED_TOTAL.paymentCount());
         }
         return lines;
     }
@@ -160,7 +162,9 @@ public final class PaymentsWorkload implements Workload {
     /** Lets the workers that start from now on wait for a cut-over. */
     public void awaitCutover() {
         program = new ApplicationProgram(
-                Payments.createApplication(INPUT_TOPIC, OUTPUT_TOPIC, window, Partitioner.LEARNED, /* awaitsHandover= */ true), APPLICATION_ID);
+                Payments.createApplication(
+                        INPUT_TOPIC, OUTPUT_TOPIC, window, Partitioner.LEARNED, /* awaitsHandover= */ true),
+                APPLICATION_ID);
     }
 
     private List<String> getImportedMerchants(int partition) {
