@@ -26,7 +26,7 @@ The bytes are equal, and attest never sees the source, so it can record nothing 
 
 **What evidence does show** is refused: a cut gzip stream, JSON object, quoted field or row; a backup that differs from its checksums; and [traces of a tool](altered-ids.md) in an ID. So a source that is piped through `gzip` cannot be cut unnoticed afterwards.
 
-**Model review.** Agreed for a cut at a line end and for IDs that became other valid ones. Not agreed for a cut inside the last field: the missing line break is evidence, and a refusal is safe. To keep hand-written files working, it could be limited to sizes that are a multiple of 512, which a full disk or a killed buffered writer leaves.
+**Model review.** Agreed for a cut at a line end and for IDs that became other valid ones. Not agreed for a cut inside the last field: the missing line break is evidence, and a refusal is safe. To keep hand-written files working, it could be limited to sizes that are a multiple of 512, which a full disk or a killed buffered writer leaves. That rule is now built. One complete file in 512 without a final line break is refused too, and the message says to append one.
 
 ## A bit flips in a field or variable
 

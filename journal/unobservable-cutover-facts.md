@@ -20,7 +20,7 @@ unattended `--start-from-group`. If that producer commits offsets, the task stil
 
 **Model review.** Agreed for a producer that Kafka does not list, or whose name and writes fit another system. Two IDs are visible but
 leave the fence complete: one that starts with the group's name and has written only another topic, and one whose open transaction has
-registered the output and has written only another topic. They remain a known issue.
+registered the output and has written only another topic. Both now make the fence incomplete.
 
 ## Payments in the old input after a move to a new one
 
@@ -40,7 +40,7 @@ after the check has ended.
 
 **Model review.** Agreed for another cluster and for a deleted topic. A topic that is created again under the old name can have any
 purpose, so a payment there is like one in any other wrong topic. Not agreed for the end of the check at a loss of the control topic: a
-commit could hold the offsets. That remains a known issue.
+commit could hold the offsets. The offsets are now in the import ledger of task 0, and the control topic has only what was reported since. The check also ignored one deleted record, an allowance that only a task's position needs.
 
 ## Aborted records of a deleted input
 

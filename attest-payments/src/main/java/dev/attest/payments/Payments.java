@@ -82,6 +82,11 @@ public final class Payments {
                 .build();
     }
 
+    /** Returns the ledger of the task whose {@code state} this is. */
+    public static ImportLedger readImportLedger(CommittedState state) {
+        return ImportLedger.decodeValue(state.getKeyValueStore(IMPORTED_TOTALS).get(ImportLedger.getStoreKey()));
+    }
+
     /** Returns the totals of {@code merchant} by currency. The result is empty unless {@code state} is its task's. */
     public static SortedMap<String, Total> readTotals(CommittedState state, String merchant) {
         SortedMap<String, Total> totals = new TreeMap<>();

@@ -8,6 +8,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,6 +33,11 @@ final class CsvRowReader implements RowReader {
     private static final Pattern QUOTED_CHARACTER = Pattern.compile("[\",;\t\r\n]");
     private static final int MAX_FIELD_LENGTH = 1 << 20;
     private static final int MAX_TITLE_COUNT = 10;
+    private static final int BLOCK_BYTES = 512;
+    private static final int MAX_CHARACTER_BYTES = 4;
+
+    /** A line break in any Unicode encoding. */
+    private static final Pattern ROW_END = Pattern.compile("(?s).*[\r\n]\\x00*");
 
     /** A line with fewer values is no valid row, so skipping it loses nothing. */
     private static final int MIN_ROW_VALUE_COUNT = 3;
@@ -68,6 +74,7 @@ final class CsvRowReader implements RowReader {
         }
         List<String> values = readValues();
         if (values.isEmpty()) {
+            checkFileEnd();
             return false;
         }
         mapValues(values, row);
@@ -108,6 +115,23 @@ final class CsvRowReader implements RowReader {
     public void close() throws IOException {
         if (reader != null) {
             reader.close();
+        }
+    }
+
+    /** A full disk or a killed writer ends a file with a whole block, and a number or an ID that is cut there is still valid. */
+    private void checkFileEnd() throws IOException, InvalidRowException {
+        long sizeBytes = Files.size(file);
+        if (sizeBytes % BLOCK_BYTES != 0 || RowReader.isCompressed(file)) {
+            return;
+        }
+        try (InputStream input = Files.newInputStream(file)) {
+            input.skipNBytes(sizeBytes - MAX_CHARACTER_BYTES);
+            if (!ROW_END.matcher(new String(input.readAllBytes(), StandardCharsets.ISO_8859_1))
+                    .matches()) {
+                throw new InvalidRowException(
+                        "the file ends without a line break at a multiple of " + BLOCK_BYTES
+                                + " bytes, so its last row can be cut; write it again, or append a line break if it is complete");
+            }
         }
     }
 

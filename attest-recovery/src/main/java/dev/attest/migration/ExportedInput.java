@@ -121,7 +121,10 @@ final class ExportedInput {
                     .filter(partition -> logEnds[partition] > nextOffsets[partition])
                     .flatMap(partition -> {
                         OffsetRange stable = topic.fetchRange(partition);
-                        return RetiredInput.describeRecords(topic, partition, nextOffsets[partition], stable)
+                        // A task need not pass the transaction marker after its last payment.
+                        long offset =
+                                Math.max(nextOffsets[partition], Math.min(nextOffsets[partition] + 1, stable.start()));
+                        return RetiredInput.describeRecords(topic, partition, offset, stable)
                                 .or(() -> stable.end() < logEnds[partition]
                                         ? Optional.of("an open transaction")
                                         : Optional.empty())

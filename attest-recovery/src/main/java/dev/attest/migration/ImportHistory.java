@@ -131,12 +131,6 @@ final class ImportHistory {
                 .map(value -> RetiredInput.CODEC.decode(openValue(value).readBytes()));
     }
 
-    void removeRetiredInput(Log log) {
-        if (retiredInput != null) {
-            appendValue(log, RETIRED_INPUT_KEY, null);
-        }
-    }
-
     void writeRetiredInput(Log log, RetiredInput input) {
         appendValue(
                 log,

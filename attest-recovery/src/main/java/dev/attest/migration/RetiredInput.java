@@ -3,14 +3,20 @@ package dev.attest.migration;
 import dev.attest.control.ControlRecord;
 import dev.attest.log.Log;
 import dev.attest.log.OffsetRange;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.ImportLedger;
+import dev.attest.payments.Payments;
 import dev.attest.store.io.RecordCodec;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +28,9 @@ import java.util.stream.IntStream;
 public record RetiredInput(String topic, String topicId, List<Long> endOffsets) {
     static final RecordCodec<RetiredInput> CODEC = new RecordCodec<>(RetiredInput.class);
 
+    /** Its value is the number of properties that hold the encoded record, which can exceed the limit of one. */
+    private static final String PROPERTY = "retired-input";
+
     static RetiredInput fromStableOffsets(TopicView topic) {
         return new RetiredInput(
                 topic.name(),
@@ -31,15 +40,38 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
                         .toList());
     }
 
-    /** Returns the input that the cut-over of {@code applicationId} has retired. */
-    public static Optional<RetiredInput> findRecord(Cluster cluster, String applicationId) {
-        return ImportHistory.readHistory(cluster, applicationId).findRetiredInput();
+    /** Returns the input that a cut-over has retired, from the {@code properties} of task 0's {@link ImportLedger}. */
+    public static Optional<RetiredInput> findInProperties(Map<String, String> properties) {
+        return Optional.ofNullable(properties.get(PROPERTY))
+                .map(partCount -> IntStream.range(0, Integer.parseInt(partCount))
+                        .mapToObj(index -> properties.get(PROPERTY + "/" + index))
+                        .collect(Collectors.joining()))
+                .map(text -> CODEC.decode(Base64.getUrlDecoder().decode(text)));
+    }
+
+    /** Returns the request that commits this value in a task's state, where it outlasts the control topic. */
+    ImportBatch createRequest() {
+        String text = Base64.getUrlEncoder().encodeToString(CODEC.encode(this));
+        ImportBatch batch = new ImportBatch();
+        int partCount = 0;
+        for (int start = 0; start < text.length(); start += Payments.MAX_ID_BYTES) {
+            batch.addProperty(
+                    PROPERTY + "/" + partCount++,
+                    text.substring(start, Math.min(text.length(), start + Payments.MAX_ID_BYTES)));
+        }
+        batch.addProperty(PROPERTY, Integer.toString(partCount));
+        return batch;
+    }
+
+    static ImportBatch createRemoval() {
+        ImportBatch batch = new ImportBatch();
+        batch.addProperty(PROPERTY, ImportLedger.REMOVED);
+        return batch;
     }
 
     /** Describes what {@code partition} has had from {@code offset} on, unless that is only markers and aborted records. */
     static Optional<String> describeRecords(TopicView topic, int partition, long offset, OffsetRange stable) {
-        // A task need not pass the transaction marker after its last payment.
-        if (stable.start() > offset + 1) {
+        if (stable.start() > offset) {
             return Optional.of("deleted records");
         }
         return topic.hasRecord(partition, offset, stable.end())
@@ -49,7 +81,7 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
 
     /**
      * Halts the tasks whose totals lack new payments of the topic, and then records those payments as reported. Returns the
-     * value for the next check, or nothing once the topic or this record is deleted.
+     * value for the next check, or nothing once the topic is deleted. A loss of the control topic can repeat a report.
      */
     public Optional<RetiredInput> haltAffectedTasks(Cluster cluster, String applicationId) {
         TopicView view = cluster.findTopic(topic)
@@ -65,11 +97,10 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
         try (Log log = cluster.openLog(applicationId)) {
             // Another worker can have reported the payments.
             ImportHistory history = ImportHistory.readHistory(cluster, applicationId);
-            List<Long> reported =
-                    history.findRetiredInput().map(RetiredInput::endOffsets).orElse(null);
-            if (reported == null) {
-                return Optional.empty();
-            }
+            List<Long> reported = history.findRetiredInput()
+                    .filter(recorded -> recorded.topicId.equals(topicId))
+                    .orElse(this)
+                    .endOffsets;
             ApplicationMetadata metadata = ApplicationMetadata.readControlTopic(cluster, log, applicationId);
             int taskCount = metadata.getTaskCount(applicationId);
             // A partitioner that takes a hash modulo the partition count preserves the remainder modulo this number.

@@ -3,6 +3,7 @@ package dev.attest.migration;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.OffsetRange;
+import dev.attest.payments.ImportBatch;
 import dev.attest.plan.Loss;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -65,11 +66,15 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
             review.checkRisk(Risk.MISSING_IMPORTS, () -> predecessors.describeMissingImports(replay.getStartOffsets()));
         }
         review.requireAcceptance();
-        ImportHistory history = replay.tasks().readHistory();
         if (review.isWaived(Risk.SKIPPED_RESULTS)) {
-            history.removeRetiredInput(replay.tasks().getLog());
+            commitRequest(RetiredInput.createRemoval());
         }
-        retired.ifPresent(value -> history.writeRetiredInput(replay.tasks().getLog(), value));
+        retired.map(RetiredInput::createRequest).ifPresent(this::commitRequest);
+    }
+
+    private void commitRequest(ImportBatch request) {
+        replay.tasks().getSession().sendRequest(0, request);
+        replay.tasks().getSession().waitForAllTasks();
     }
 
     private void checkTask(int task, OffsetRange retained) {

@@ -135,7 +135,8 @@ class StoreFailureTest {
                 WriteBuffer.class,
                 Map.of(
                         "getKeyValueStore", () -> createFake(KeyValueBuffer.class, Map.of()),
-                        "getWindowedSet", () -> createFake(WindowedSetBuffer.class, Map.of())));
+                        "getWindowedSet", () -> createFake(WindowedSetBuffer.class, Map.of()),
+                        "setExpiryTimeMs", () -> null));
         var topic = new LogDescription.Topic(new UUID(0, 0), List.of(0), 1 << 20);
         return new ApplicationProgram(application, "test")
                 .startExecution(new ExecutionContext(

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -32,6 +33,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -142,12 +144,14 @@ final class ProducerFence {
                 .anyMatch(listing -> offsetWriters.contains(listing.producerId()))) {
             scanOffsetsPartition();
         }
+        Set<String> outputRegistrants = listRegistrants(listings, output.name());
         SortedSet<String> old = new TreeSet<>();
         SortedSet<String> unidentified = new TreeSet<>();
         for (TransactionListing listing : listings) {
             if (isOld.test(listing)) {
                 old.add(listing.transactionalId());
-            } else if (outputWriters.contains(listing.producerId())) {
+            } else if (outputWriters.contains(listing.producerId())
+                    || outputRegistrants.contains(listing.transactionalId())) {
                 unidentified.add(listing.transactionalId());
             }
         }
@@ -157,7 +161,16 @@ final class ProducerFence {
                     "the transactional IDs " + unidentified + " write topic " + output.name()
                             + ", but can be another system's");
         }
-
+        List<String> prefixedIds = listings.stream()
+                .filter(isOld.negate())
+                .map(TransactionListing::transactionalId)
+                .filter(id -> id.startsWith(groupId) && !namesOtherGroup(id, groupId, groupIds))
+                .sorted()
+                .toList();
+        if (!prefixedIds.isEmpty()) {
+            return new OldProducers(
+                    old, "the transactional IDs " + prefixedIds + " start with its name, but can be another system's");
+        }
         List<String> silentIds = listSilentIds(
                 listings.stream()
                         .filter(listing -> !isOld.test(listing)
@@ -171,6 +184,19 @@ final class ProducerFence {
         }
         return new OldProducers(
                 old, old.isEmpty() && hasRecords(output) ? "no transactional ID of it is visible" : null);
+    }
+
+    /** Returns the IDs whose open transaction includes {@code topic}, which it need not have written yet. */
+    private Set<String> listRegistrants(List<TransactionListing> listings, String topic) {
+        List<String> openIds = listings.stream()
+                .filter(listing -> listing.state() == TransactionState.ONGOING)
+                .map(TransactionListing::transactionalId)
+                .toList();
+        return ClusterAdmin.getResult(admin.describeTransactions(openIds).all()).entrySet().stream()
+                .filter(entry -> entry.getValue().topicPartitions().stream()
+                        .anyMatch(partition -> partition.topic().equals(topic)))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** Returns those of {@code candidates} that have written neither offsets nor one of {@code topics}, so that nothing shows their system. */

@@ -5,6 +5,7 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.execution.HandoverState;
 import dev.attest.migration.ApplicationTasks;
 import dev.attest.migration.RetiredInput;
+import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.store.InputProgress;
 import java.time.Duration;
@@ -42,13 +43,16 @@ public final class RetiredInputMonitor {
             try {
                 isFinished = runsFirstTask() && monitorInput();
             } catch (RuntimeException e) {
+                if (!runsFirstTask()) {
+                    continue;
+                }
                 LOG.warn("Cannot check whether a former input has received payments: {}", e.toString());
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
             }
         }
     }
 
-    /** Returns whether the application needs no further check. A cut-over writes the record before any task takes over. */
+    /** Returns whether the application needs no further check. A cut-over commits the record before any task takes over. */
     private boolean monitorInput() {
         try (KafkaCluster cluster = new KafkaCluster(connection)) {
             try (ChangelogSource changelog = cluster.openChangelog(cluster.getApplicationId())) {
@@ -65,13 +69,21 @@ public final class RetiredInputMonitor {
                     return true;
                 }
             }
-            Optional<RetiredInput> retired = RetiredInput.findRecord(cluster, cluster.getApplicationId());
+            Optional<RetiredInput> retired = readRetiredInput();
             while (retired.isPresent() && runsFirstTask()) {
+                if (readRetiredInput().isEmpty()) {
+                    return true;
+                }
                 retired = retired.get().haltAffectedTasks(cluster, cluster.getApplicationId());
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             }
             return retired.isEmpty();
         }
+    }
+
+    private Optional<RetiredInput> readRetiredInput() {
+        return RetiredInput.findInProperties(
+                worker.readCommitted(0, Payments::readImportLedger).join().properties());
     }
 
     private boolean runsFirstTask() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.Transactions;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -190,15 +189,18 @@ class RestoreIT {
     }
 
     @Test
-    @KnownBug("exit code for a total that is cut")
     void csvThatIsCutInsideItsLastUnquotedFieldIsRefused() throws IOException {
-        String content = "merchant_id,currency,payment_count,total_minor\nm,EUR,5,1200\n";
-        Path file = Files.writeString(directory.resolve("unquoted.csv"), content.substring(0, content.length() - 3));
+        String header = "merchant_id,currency,payment_count,total_minor\n";
+        String rows = "m".repeat(230) + ",EUR,5,1200\n" + "n".repeat(215) + ",EUR,5,1200\n";
+        Path file = Files.writeString(directory.resolve("unquoted.csv"), (header + rows).substring(0, 512));
+        assertThat(file).content().endsWith(",EUR,5,12");
 
         assertThat(CommandResult.runAttest("import", "--dry-run", file.toString())
-                        .exitCode())
-                .as("exit code for a total that is cut")
-                .isEqualTo(2);
+                        .requireExitCode(2))
+                .contains("line 3", "its last row can be cut");
+
+        Files.writeString(file, (header + rows).substring(0, 511) + "\n");
+        CommandResult.runAttest("import", "--dry-run", file.toString()).requireExitCode(0);
     }
 
     @Test

@@ -20,12 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,48 @@ class TakeoverIT {
                             first -> assertThat(first).isEqualTo("b"),
                             second -> assertThat(second).contains("\"offset\":2"));
         }
+    }
+
+    @Test
+    void producerWithTheGroupsNameThatHasWrittenAnotherTopicNeedsTheConfirmationOfItsStop() throws Exception {
+        try (var application = new MigratingApplication(cluster, directory, "prefix", "prefix", 1);
+                var old = application.beginTransaction("former-prefix.writer")) {
+            old.send(new ProducerRecord<>("prefix-input", "m", "invalid")).get();
+            old.commitTransaction();
+            commitPlainOffset("former-prefix", application, 1);
+
+            application.startWorker("--start-from-group=former-prefix");
+
+            assertThat(waitForFenceOutcome(application)).contains("[former-prefix.writer] start with its name");
+        }
+    }
+
+    @Test
+    void openTransactionThatIncludesTheOutputNeedsTheConfirmationOfItsStop() throws Exception {
+        try (var application = new MigratingApplication(cluster, directory, "included", "included", 1);
+                var old = application.beginTransaction("other-name")) {
+            cluster.getAdmin()
+                    .createTopics(List.of(new NewTopic("other-topic", 1, (short) 1)))
+                    .all()
+                    .get();
+            old.send(new ProducerRecord<>("other-topic", "m", "a")).get();
+            // The broker adds the partition to the transaction, and then refuses the timestamp.
+            assertThatThrownBy(() -> old.send(new ProducerRecord<>("included-output", 0, Long.MAX_VALUE, "m", "a"))
+                            .get())
+                    .hasCauseInstanceOf(InvalidTimestampException.class);
+            commitPlainOffset("former-included", application, 0);
+
+            application.startWorker("--start-from-group=former-included");
+
+            assertThat(waitForFenceOutcome(application)).containsPattern("other-name.*] write topic included-output");
+        }
+    }
+
+    private static String waitForFenceOutcome(MigratingApplication application) {
+        return await().atMost(MigratingApplication.TIMEOUT)
+                .until(
+                        application::readWorkerLog,
+                        log -> log.contains("cannot be fenced") || log.contains("new tasks start at its"));
     }
 
     @Test

@@ -18,6 +18,7 @@ import dev.attest.migration.Exporter;
 import dev.attest.migration.Importer;
 import dev.attest.migration.OldSystem;
 import dev.attest.migration.TopicView;
+import dev.attest.payments.ImportLedger;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
 import dev.attest.peer.PeerNetwork;
@@ -54,6 +55,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -286,6 +288,7 @@ final class MigrationFixture {
         private final String output;
         private SimulatedDisk disk = new SimulatedDisk(scheduler.getRandom().nextLong());
         private final boolean awaitsCutover;
+        private Supplier<CompletableFuture<ImportLedger>> ledgerReader;
         private Runnable killer = () -> {};
 
         Job(String id, String input, String output, int taskCount, boolean awaitsCutover) {
@@ -301,6 +304,12 @@ final class MigrationFixture {
             jobs.add(this);
         }
 
+        ImportLedger readFirstLedger() {
+            CompletableFuture<ImportLedger> ledger = ledgerReader.get();
+            assertThat(scheduler.runUntil(ledger::isDone, TIMEOUT_MS)).isTrue();
+            return ledger.join();
+        }
+
         void killWorker() {
             killer.run();
         }
@@ -314,6 +323,8 @@ final class MigrationFixture {
             killWorker();
             SimulatedLog log = cluster.connect(id);
             SimulatedFileSystem fileSystem = disk.mount();
+            var program = new ApplicationProgram(
+                    Payments.createApplication(input, output, window, Partitioner.LEARNED, awaitsCutover), id);
             Worker worker = new Worker(
                     new WorkerSettings(
                             id,
@@ -329,8 +340,7 @@ final class MigrationFixture {
                             3_600_000,
                             30_000,
                             FeatureLevel.LATEST),
-                    new ApplicationProgram(
-                            Payments.createApplication(input, output, window, Partitioner.LEARNED, awaitsCutover), id),
+                    program,
                     new WorkerEnvironment(
                             log,
                             StateDirectories.open(
@@ -352,6 +362,8 @@ final class MigrationFixture {
                 loop.setWakeup(thread::wake);
                 thread.wake();
             }
+            ledgerReader = () -> worker.readCommitted(
+                    0, (reader, commit) -> program.readCommittedState(reader, commit, Payments::readImportLedger));
             killer = () -> {
                 log.getConnection().kill();
                 fileSystem.kill();

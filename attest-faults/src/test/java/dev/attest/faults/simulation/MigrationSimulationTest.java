@@ -205,8 +205,11 @@ class MigrationSimulationTest {
         Job next = fixture.new Job("new", "new-input", "new-output", 4, true);
         next.importBackup(positions);
         fixture.runCommand(createCutover(createRequest(next, null, null), false));
-        MigrationFixture.Command check =
-                cluster -> RetiredInput.findRecord(cluster, "new").orElseThrow().haltAffectedTasks(cluster, "new");
+        // The tasks' state has the old input, so the check does not depend on the control topic.
+        RetiredInput retired = RetiredInput.findInProperties(
+                        next.readFirstLedger().properties())
+                .orElseThrow();
+        MigrationFixture.Command check = cluster -> retired.haltAffectedTasks(cluster, "new");
         fixture.abortRecord(new ProducerRecord<>("input", 0, null, new byte[0]));
         fixture.scheduler.runFor(1_000);
         fixture.runCommand(check);
