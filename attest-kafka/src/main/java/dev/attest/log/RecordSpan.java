@@ -114,7 +114,8 @@ public final class RecordSpan {
         return sum;
     }
 
-    void decodeRecords(List<ProducerRecord<byte[], byte[]>> target) {
+    /** Adds the records to {@code target}. */
+    public void decodeRecords(List<ProducerRecord<byte[], byte[]>> target) {
         visitRecords((timestampMs, array, contentStart, contentLength) -> {
             ByteBuffer content = ByteBuffer.wrap(array, contentStart, contentLength);
             target.add(ProducerRecords.createRecord(

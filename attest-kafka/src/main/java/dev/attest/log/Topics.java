@@ -71,6 +71,11 @@ public record Topics(
                 : Optional.empty();
     }
 
+    /** Returns the topics that tasks write in transactions. */
+    public List<String> listTransactionalTopics() {
+        return Stream.concat(Stream.of(getChangelog()), outputs.stream()).toList();
+    }
+
     /** Returns every topic name once, in a stable order. */
     public List<String> listAll() {
         return Stream.of(

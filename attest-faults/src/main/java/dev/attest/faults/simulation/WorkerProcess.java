@@ -68,6 +68,7 @@ final class WorkerProcess {
         clock = new SkewedClock(environment.scheduler());
         observer = new ProcessObserver(name, disk, environment);
         log = environment.cluster().connect();
+        log.setTopics(environment.getTopics());
         log.getConnection().setMaxLatencyMs(environment.scenario().maxLatencyMs());
         log.setFailFastProbability(environment.scheduler().getRandom().nextDouble());
         log.setAppendListener(observer::onAppended);

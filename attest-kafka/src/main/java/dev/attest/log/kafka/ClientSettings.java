@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.Futures;
 import dev.attest.log.LogReader;
 import dev.attest.log.SilenceTimer;
 import dev.attest.log.ThreadSupervisor;

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.Futures;
 import dev.attest.log.LogDescription;
 import dev.attest.log.kafka.protocol.MarkerEpochCheck;
 import dev.attest.log.kafka.protocol.RequestLoop;

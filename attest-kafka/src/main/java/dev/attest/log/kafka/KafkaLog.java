@@ -1,5 +1,8 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.Futures;
+import dev.attest.log.transaction.ProducerThrottle;
+import dev.attest.log.transaction.ProducerWriter;
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LeaderChanges;
@@ -28,9 +31,8 @@ import dev.attest.log.kafka.protocol.CoordinatorPool;
 import dev.attest.log.kafka.protocol.DiscardingEncoder;
 import dev.attest.log.kafka.protocol.LeaderConfirmation;
 import dev.attest.log.kafka.protocol.OffsetLookup;
-import dev.attest.log.kafka.protocol.ProducerThrottle;
+import dev.attest.log.kafka.protocol.KafkaProducerTransport;
 import dev.attest.log.kafka.protocol.RequestLoop;
-import dev.attest.log.kafka.protocol.TransactionalProducer;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -102,7 +104,7 @@ public final class KafkaLog implements Log {
         try {
             AbstractConfig requestConfig = settings.createRequestConfig();
             Supplier<BrokerConnections> factory =
-                    () -> new BrokerConnections(requestConfig, BrokerConnections.CONNECT_TIMEOUT_MS);
+                    () -> new BrokerConnections(requestConfig);
             // The first instance validates the settings on the caller's thread.
             Iterator<BrokerConnections> first = List.of(factory.get()).iterator();
             requests = new RequestLoop(
@@ -213,13 +215,13 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<TransactionWriter> openWriter(UUID producerId) {
-        return createWriter(producerId, new ProducerThrottle(), 1);
+        return createWriter(producerId, new ProducerThrottle(BrokerConnections::getNowMs), 1);
     }
 
     @Override
     public List<CompletableFuture<TransactionWriter>> openWriters(UUID sessionId) {
         List<UUID> producerIds = SessionIds.listProducerIds(sessionId);
-        ProducerThrottle throttle = new ProducerThrottle();
+        ProducerThrottle throttle = new ProducerThrottle(BrokerConnections::getNowMs);
         int turnCount = Math.min(producerIds.size(), TransactionWriter.MAX_TURN_COUNT);
         return producerIds.stream()
                 .map(id -> createWriter(id, throttle, turnCount))
@@ -230,20 +232,14 @@ public final class KafkaLog implements Log {
             UUID producerId, ProducerThrottle throttle, int turnCount) {
         return Futures.translateFailure(
                 "start session " + SessionIds.getSessionId(producerId),
-                () -> addChild(() -> new KafkaTransactionWriter(
-                                requests,
-                                this::readBatches,
-                                settings.getSupervisor(),
-                                turnCount,
-                                () -> markerGuard,
+                () -> addChild(() -> new WriterThread(
+                                settings,
+                                topics.getTransactionalId(producerId),
+                                new KafkaProducerTransport.Context(requests, this::readBatches, receiptPublisher, topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE), () -> markerGuard != null),
+                                throttle,
+                                transport -> new ProducerWriter(transport, throttle, turnCount, topics.listTransactionalTopics()),
                                 children::remove))
-                        .initialize(
-                                () -> new TransactionalProducer(
-                                        settings.createWriterSettings(topics.getTransactionalId(producerId)),
-                                        throttle,
-                                        topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE),
-                                        receiptPublisher),
-                                listTransactionalTopics()));
+                        .start());
     }
 
     @Override
@@ -577,7 +573,7 @@ public final class KafkaLog implements Log {
         cluster.topics()
                 .forEach((name, topic) -> minInSyncCounts.put(name, (int) topic.getNumber("min.insync.replicas")));
         if (cluster.canSkipMarkers() && markerGuard == null && !isClosed) {
-            List<TopicPartition> partitions = cluster.selectTopics(listTransactionalTopics()).stream()
+            List<TopicPartition> partitions = cluster.selectTopics(topics.listTransactionalTopics()).stream()
                     .flatMap(topic -> IntStream.range(0, topic.getPartitionCount())
                             .mapToObj(index -> new TopicPartition(topic.getName(), index)))
                     .toList();
@@ -602,11 +598,6 @@ public final class KafkaLog implements Log {
         return limitBytes;
     }
 
-    private List<String> listTransactionalTopics() {
-        return Stream.concat(Stream.of(topics.getChangelog()), topics.outputs().stream())
-                .toList();
-    }
-
     private synchronized Appender getAppender(String topic) {
         int connectionIndex = 2 * appenders.size() + 1;
         return appenders.computeIfAbsent(topic, unused -> new Appender(getAppendLoop(), topic, connectionIndex, quota));
@@ -616,7 +607,7 @@ public final class KafkaLog implements Log {
     private synchronized RequestLoop getAppendLoop() {
         if (appendLoop == null) {
             RequestLoop loop = new RequestLoop(
-                    () -> new BrokerConnections(settings.createAppenderConfig(), BrokerConnections.CONNECT_TIMEOUT_MS),
+                    () -> new BrokerConnections(settings.createAppenderConfig()),
                     Appender.TIMEOUT_MS);
             Client unused = addChild(() -> loop::close);
             settings.createThread("append", loop).start();

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.Futures;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.kafka.protocol.CoordinatorRoute;
 import dev.attest.log.kafka.protocol.RequestLoop;

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import dev.attest.log.Futures;
 import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import java.util.List;

@@ -19,7 +19,7 @@ class ClockRulesTest {
     void onlyRecordTimestampsComeFromTheWallClock() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.(Appender|TransactionalProducer)")
+                .haveNameNotMatching(".*\\.Appender")
                 .should()
                 .callMethod(System.class, "currentTimeMillis")
                 .orShould()

@@ -61,6 +61,7 @@ public final class SimulatedCluster {
     private record Topic(UUID id, List<SimulatedPartition> partitions, int maxRecordBytes) {}
 
     static final int BROKER_COUNT = 3;
+    private static final long MAX_THROTTLE_MS = 200;
 
     private final Scheduler scheduler;
     private final List<SimulatedPeerNetwork> peerNetworks = new ArrayList<>();
@@ -86,6 +87,8 @@ public final class SimulatedCluster {
     private long transactionTimeoutMs = 10_000;
     private final Map<UUID, Long> sessionTimeoutsMs = new HashMap<>();
     private long maxMarkerDelayMs = 5;
+    private double throttleProbability;
+    private boolean isRequiringMarkerWait;
     private long tombstoneRetentionMs = Long.MAX_VALUE;
     private boolean isOmittingOutputIndexes;
     private boolean isOmittingChangelogHeaders;
@@ -185,6 +188,11 @@ public final class SimulatedCluster {
         if (deleted != null) {
             deleted.partitions().forEach(SimulatedPartition::notifyDeletion);
         }
+    }
+
+    boolean hasPartition(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic != null && partition.partition() < topic.partitions().size();
     }
 
     /** Returns {@code partition}, or throws {@link LogException} if it does not exist. */
@@ -389,6 +397,24 @@ public final class SimulatedCluster {
     /** Sets the longest time from a transaction's decision to its marker on an available partition. */
     public void setMaxMarkerDelayMs(long maxMarkerDelayMs) {
         this.maxMarkerDelayMs = maxMarkerDelayMs;
+    }
+
+    /** Sets the share of a transaction's Produce responses in which a quota demands a delay. */
+    public void setThrottleProbability(double throttleProbability) {
+        this.throttleProbability = throttleProbability;
+    }
+
+    int drawThrottleMs() {
+        return scheduler.drawChance(throttleProbability) ? (int) scheduler.drawLogUniform(MAX_THROTTLE_MS) : 0;
+    }
+
+    /** Makes writers wait for their previous markers, as on Kafka 4.3. The brokers still write every marker. */
+    public void setRequiringMarkerWait(boolean isRequiring) {
+        isRequiringMarkerWait = isRequiring;
+    }
+
+    boolean isRequiringMarkerWait() {
+        return isRequiringMarkerWait;
     }
 
     /** Sets the {@code delete.retention.ms} that descriptions report. */

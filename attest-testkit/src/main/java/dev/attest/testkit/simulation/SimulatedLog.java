@@ -1,5 +1,8 @@
 package dev.attest.testkit.simulation;
 
+import dev.attest.log.Futures;
+import dev.attest.log.Topics;
+import dev.attest.log.transaction.ProducerThrottle;
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
 import dev.attest.log.LeaderChanges;
@@ -58,6 +61,7 @@ public final class SimulatedLog implements Log {
     private Supplier<List<String>> unsafeSettings;
     private FetchListener fetchListener = (partition, range, records) -> {};
     private double failFastProbability;
+    private List<String> transactionalTopics = List.of();
     private final Map<TopicPartition, OffsetRange> frozenOffsets = new HashMap<>();
 
     SimulatedLog(SimulatedCluster cluster, @Nullable String applicationId) {
@@ -80,6 +84,11 @@ public final class SimulatedLog implements Log {
     /** Sets the observer of each {@link #append} that is confirmed to this process, and of its offset. */
     public void setAppendListener(BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener) {
         this.appendListener = appendListener;
+    }
+
+    /** Lets later writers begin an {@linkplain TransactionWriter#expectCommit expected} transaction on {@code topics}. */
+    public void setTopics(Topics topics) {
+        transactionalTopics = topics.listTransactionalTopics();
     }
 
     public void setFetchListener(FetchListener fetchListener) {
@@ -132,13 +141,30 @@ public final class SimulatedLog implements Log {
 
     @Override
     public CompletableFuture<TransactionWriter> openWriter(UUID producerId) {
+        return createWriter(producerId, createThrottle(), 1);
+    }
+
+    @Override
+    public List<CompletableFuture<TransactionWriter>> openWriters(UUID sessionId) {
+        ProducerThrottle throttle = createThrottle();
+        return SessionIds.listProducerIds(sessionId).stream()
+                .map(producerId -> createWriter(producerId, throttle, TransactionWriter.MAX_TURN_COUNT))
+                .toList();
+    }
+
+    private ProducerThrottle createThrottle() {
+        return new ProducerThrottle(cluster.getScheduler()::getMonotonicMs);
+    }
+
+    private CompletableFuture<TransactionWriter> createWriter(UUID producerId, ProducerThrottle throttle, int turnCount) {
         cluster.registerSession(SessionIds.getSessionId(producerId), applicationId);
-        TransactionalId id = cluster.getTransactionalId(producerId);
-        return callThen(
-                id.getRoute(),
-                id::initializeProducer,
-                producer -> new SimulatedWriter(
-                        cluster, cluster.getOffsetLog(applicationId), connection, id, producer, closeActions));
+        var loop = new SimulatedProducerLoop(cluster.getScheduler(), connection);
+        var transport = new SimulatedProducerTransport(cluster, cluster.getOffsetLog(applicationId), loop, cluster.getTransactionalId(producerId));
+        var writer = new SimulatedWriter(cluster, transport, throttle, turnCount, transactionalTopics);
+        Runnable closeAction = writer::close;
+        closeActions.add(closeAction);
+        loop.setStopAction(() -> closeActions.remove(closeAction));
+        return Futures.translateFailure("start session " + SessionIds.getSessionId(producerId), writer::initialize);
     }
 
     @Override

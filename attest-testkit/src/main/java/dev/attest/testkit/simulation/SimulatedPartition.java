@@ -320,6 +320,19 @@ public final class SimulatedPartition {
         return record;
     }
 
+    /** Returns the offset of the producer's last batch if it has these sequence numbers, and otherwise -1. */
+    long findRepeatedBatch(TransactionId id, int baseSequence, int recordCount) {
+        if (baseSequence + recordCount == getNextSequence(id)) {
+            for (int index = entries.size() - 1; index >= 0; index--) {
+                BatchHeader header = entries.get(index).header();
+                if (header.baseSequence() == baseSequence && header.getTransactionId().equals(id)) {
+                    return header.baseOffset();
+                }
+            }
+        }
+        return -1;
+    }
+
     /** Throws as the leader does for a batch with an old producer epoch, or one that follows lost batches. */
     void validateBatch(TransactionId id, int sequence) {
         int epoch = getProducerState(id.producerId()).epoch();

@@ -94,6 +94,11 @@ public final class SimulatedTransaction {
         return isAbandoned;
     }
 
+    /** Returns the number of partitions in which the open transaction has records. */
+    long countWrittenPartitions() {
+        return records.stream().map(record -> new TopicPartition(record.topic(), record.partition())).distinct().count();
+    }
+
     int getPartitionCount() {
         return partitions.size();
     }

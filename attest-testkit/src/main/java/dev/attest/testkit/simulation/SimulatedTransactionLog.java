@@ -96,7 +96,7 @@ public final class SimulatedTransactionLog {
         loadCounts.clear();
     }
 
-    /** Applies {@code conflict} to the next transaction with several partitions that no earlier conflict takes. */
+    /** Applies {@code conflict} to the next transaction with records in several partitions that no earlier conflict takes. */
     public void tearTransaction(Conflict conflict) {
         conflicts.add(conflict);
     }
@@ -107,7 +107,10 @@ public final class SimulatedTransactionLog {
     }
 
     @Nullable
-    Predicate<TopicPartition> takeDelayedMarker() {
+    Predicate<TopicPartition> takeDelayedMarker(SimulatedTransaction transaction) {
+if (hasDelayedMarker == null || transaction.countWrittenPartitions() == 0) {
+return null;
+}
         Predicate<TopicPartition> taken = hasDelayedMarker;
         hasDelayedMarker = null;
         return taken;
@@ -124,8 +127,11 @@ public final class SimulatedTransactionLog {
 
     /** Returns the conflict for a commit request, after its two elections, or null. */
     @Nullable
-    Conflict takeConflict() {
-        electionCount += conflicts.isEmpty() ? 0 : 2;
+    Conflict takeConflict(SimulatedTransaction transaction) {
+if (conflicts.isEmpty() || transaction.countWrittenPartitions() < 2) {
+return null;
+}
+electionCount += 2;
         return conflicts.poll();
     }
 

@@ -147,15 +147,13 @@ final class TransactionalId {
             throw new LogException("session " + producerId + " cannot commit in state " + metadata.state(), null);
         }
         SimulatedTransaction transaction = Objects.requireNonNull(metadata.transaction());
-        var hasDelayedMarker = cluster.getTransactionLog().takeDelayedMarker();
+        var hasDelayedMarker = cluster.getTransactionLog().takeDelayedMarker(transaction);
         if (hasDelayedMarker != null) {
             transaction.abortAfterDelayedMarker(hasDelayedMarker);
             applyAbort();
             requireCurrent(id);
         }
-        SimulatedTransactionLog.Conflict conflict = transaction.getPartitionCount() > 1
-                ? cluster.getTransactionLog().takeConflict()
-                : null;
+        SimulatedTransactionLog.Conflict conflict = cluster.getTransactionLog().takeConflict(transaction);
         if (conflict != null) {
             transaction.applyConflict(conflict);
             if (!conflict.isCommitDurable()) {

@@ -64,7 +64,7 @@ public final class Fetcher implements AutoCloseable {
     public Fetcher(AbstractConfig config, FetchQueues queues) {
         this.queues = queues;
         settings = FetchSettings.readSettings(config);
-        connections = new BrokerConnections(config, BrokerConnections.CONNECT_TIMEOUT_MS);
+        connections = new BrokerConnections(config);
         handler = new ResponseHandler(connections);
     }
 

@@ -13,7 +13,7 @@ import org.apache.kafka.common.TopicPartition;
  * Three rules make this a delay only:
  *
  * <ol>
- *   <li>A session begins a transaction only after the markers of its previous one are replicated ({@link
+ *   <li>A session begins a transaction only after the markers of its previous one are replicated ({@code
  *       MarkerWait}). No marker ever covers two transactions.
  *   <li>A fence aborts instead of initializing the ID again ({@code SessionFencer}), so the coordinator keeps the
  *       outcome of the session's last transaction ({@link TransactionOutcome}).
@@ -23,7 +23,6 @@ import org.apache.kafka.common.TopicPartition;
  * <p>Thread-safe.
  */
 public final class MarkerGuard implements AutoCloseable {
-    private final RequestLoop loop;
     private final Thread repairThread;
 
     /**
@@ -37,14 +36,8 @@ public final class MarkerGuard implements AutoCloseable {
             List<TopicPartition> partitions,
             Predicate<String> isSession,
             ThreadFactory threads) {
-        this.loop = loop;
         repairThread = threads.newThread(new MarkerRepair(loop, coordinators, partitions, isSession));
         repairThread.start();
-    }
-
-    /** Returns the wait for one session. */
-    public MarkerWait createWait() {
-        return new MarkerWait(loop);
     }
 
     @Override

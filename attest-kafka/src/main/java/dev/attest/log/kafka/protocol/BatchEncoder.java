@@ -1,5 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.TransactionId;
+import dev.attest.log.transaction.EncodedBatch;
 import dev.attest.log.RecordSpan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,7 +27,12 @@ final class BatchEncoder {
     private static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     private static final int INITIAL_CAPACITY_BYTES = 4 << 10;
 
-    record Batch(int baseSequence, int recordCount, MemoryRecords records) {}
+    record Batch(int baseSequence, int recordCount, MemoryRecords records) implements EncodedBatch {
+@Override
+public int sizeBytes() {
+return records.sizeInBytes();
+}
+}
 
     private final Compression compression;
     private final Map<String, TopicCompressor> compressorsByTopic = new HashMap<>();
@@ -42,12 +49,12 @@ final class BatchEncoder {
      * Returns the batches of {@code spans}, which is not empty. Their sequence numbers start at 0. Only a batch of one
      * record can exceed {@code maxBatchBytes}, compressed or not. A negative timestamp becomes -1.
      */
-    List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes) {
+    List<Batch> encodeBatches(List<RecordSpan> spans, TransactionId producer, int maxBatchBytes) {
         return encodeBatches(spans, producer, maxBatchBytes, 0);
     }
 
     /** Encodes records that follow {@code firstSequence} others of the same transaction and partition. */
-    List<Batch> encodeBatches(List<RecordSpan> spans, ProducerEpoch producer, int maxBatchBytes, int firstSequence) {
+    List<Batch> encodeBatches(List<RecordSpan> spans, TransactionId producer, int maxBatchBytes, int firstSequence) {
         PartitionEncoder encoder =
                 new PartitionEncoder(spans.get(0).getPartition().topic(), producer, maxBatchBytes);
         encoder.baseSequence = firstSequence;
@@ -58,7 +65,7 @@ final class BatchEncoder {
 
     private final class PartitionEncoder implements RecordSpan.Visitor {
         private final TopicCompressor compressor;
-        private final ProducerEpoch producer;
+        private final TransactionId producer;
         private final int maxBatchBytes;
 
         private final List<Batch> batches = new ArrayList<>();
@@ -75,7 +82,7 @@ final class BatchEncoder {
         /** The position in {@link #buffer} beyond which a record needs {@link #makeRoom}. */
         private int bufferLimit;
 
-        PartitionEncoder(String topic, ProducerEpoch producer, int maxBatchBytes) {
+        PartitionEncoder(String topic, TransactionId producer, int maxBatchBytes) {
             compressor = compressorsByTopic.computeIfAbsent(topic, absent -> new TopicCompressor(compression));
             this.producer = producer;
             this.maxBatchBytes = maxBatchBytes;
@@ -173,7 +180,7 @@ final class BatchEncoder {
                     baseTimestampMs,
                     maxTimestampMs,
                     producer.producerId(),
-                    producer.epoch(),
+                    (short) producer.producerEpoch(),
                     baseSequence,
                     /* isTransactional= */ true,
                     /* isControlBatch= */ false,

@@ -2,7 +2,6 @@ package dev.attest.log.kafka.protocol;
 
 import dev.attest.log.SilenceTimer;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
@@ -45,9 +43,6 @@ import org.jspecify.annotations.Nullable;
  * as soon as that broker leaves the cluster's broker list. One thread calls it, except for {@link #wakeUp}.
  */
 public final class BrokerConnections implements AutoCloseable {
-    /** For a caller that can then select another broker, or whose next call continues the handshake. */
-    public static final long CONNECT_TIMEOUT_MS = 500;
-
     /** The setting under which the clients of one log share a {@link SilenceTimer}. */
     public static final String SILENCE_TIMER = "attest.internal.silence.timer";
 
@@ -122,13 +117,11 @@ public final class BrokerConnections implements AutoCloseable {
     private final ExponentialBackoff retryBackoff;
     private final SilenceTimer silence;
     private final int requestTimeoutMs;
-    private final long connectTimeoutMs;
     /** When a connection that the caller waits for needs attention. */
     private long connectDelayMs = NEVER;
 
-    /** {@code config} is that of any Kafka client. A call waits up to {@code connectTimeoutMs} for its connection. */
-    public BrokerConnections(AbstractConfig config, long connectTimeoutMs) {
-        this.connectTimeoutMs = connectTimeoutMs;
+    /** {@code config} is that of any Kafka client. */
+    public BrokerConnections(AbstractConfig config) {
         LogContext logContext = new LogContext("[" + config.getString("client.id") + "] ");
         silence = config.originals().get(SILENCE_TIMER) instanceof SilenceTimer shared
                 ? shared
@@ -163,39 +156,6 @@ public final class BrokerConnections implements AutoCloseable {
         }
         // The network client parses a connection ID as the broker ID.
         return new Node(broker.id(), broker.host(), broker.port(), null, false, "0".repeat(index) + broker.id()) {};
-    }
-
-    /** Blocks for the response of broker {@code brokerId}. After an exception it may have handled the request. */
-    public AbstractResponse call(int brokerId, AbstractRequest.Builder<?> request)
-            throws IOException, InterruptedException {
-        return call(() -> metadata.fetch().nodeById(brokerId), request);
-    }
-
-    /** Blocks for the response of the first broker from {@code source} that has a connection. */
-    AbstractResponse call(Supplier<@Nullable Node> source, AbstractRequest.Builder<?> request)
-            throws IOException, InterruptedException {
-        long deadlineMs = getNowMs() + connectTimeoutMs;
-        Node broker = source.get();
-        while (broker == null || !connect(broker)) {
-            if (getNowMs() > deadlineMs) {
-                throw new IOException(describeDelay(broker));
-            }
-            poll(10);
-            if (broker != null && client.connectionFailed(broker)) {
-                throw new IOException(describeDelay(broker));
-            }
-            broker = source.get();
-        }
-        List<ClientResponse> responses = new ArrayList<>(1);
-        send(broker, request, responses::add);
-        while (responses.isEmpty()) {
-            poll(requestTimeoutMs / 8);
-        }
-        AbstractResponse response = getBody(responses.get(0));
-        if (response == null) {
-            throw new IOException("no response from " + broker);
-        }
-        return response;
     }
 
     /** Returns null if the connection ended first. */
@@ -276,6 +236,11 @@ public final class BrokerConnections implements AutoCloseable {
             refresher.requestProbe();
         }
         return false;
+    }
+
+    /** Returns whether the last attempt to connect to {@code broker} has failed. */
+    boolean hasFailed(Node broker) {
+        return client.connectionFailed(broker);
     }
 
     /** Throws if the broker of {@code connection} lacks the {@link MarkerEpochCheck}. It can have joined at any time. */

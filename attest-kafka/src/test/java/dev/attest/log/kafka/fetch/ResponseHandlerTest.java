@@ -35,7 +35,7 @@ class ResponseHandlerTest {
     /** Never polled, so it opens no connection. */
     @AutoClose
     private final BrokerConnections connections =
-            new BrokerConnections(new AdminClientConfig(Map.of("bootstrap.servers", "127.0.0.1:1")), 0);
+            new BrokerConnections(new AdminClientConfig(Map.of("bootstrap.servers", "127.0.0.1:1")));
 
     private final ResponseHandler handler = new ResponseHandler(connections);
     private final FetchQueues queues =

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.TransactionId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.log.PackedRecords;
@@ -53,7 +54,7 @@ class BatchEncoderTest {
 
         List<BatchEncoder.Batch> batches = new BatchEncoder(Compression.NONE)
                 .encodeBatches(
-                        packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), MAX_BATCH_BYTES);
+                        packed.groupByPartition().get(PARTITION), new TransactionId(7, 3), MAX_BATCH_BYTES);
 
         assertThat(batches.get(0).records().records())
                 .extracting(record -> record.timestamp())
@@ -77,7 +78,7 @@ class BatchEncoderTest {
         List<SimpleRecord> decoded = new ArrayList<>();
         Set<String> codecs = new HashSet<>();
         for (BatchEncoder.Batch encoded : encoder.encodeBatches(
-                packed.groupByPartition().get(PARTITION), new ProducerEpoch(7, (short) 3), maxBatchBytes)) {
+                packed.groupByPartition().get(PARTITION), new TransactionId(7, 3), maxBatchBytes)) {
             assertThat(encoded.records().batches()).hasSize(1);
             RecordBatch batch = encoded.records().batches().iterator().next();
             batch.ensureValid();

@@ -1,4 +1,4 @@
-package dev.attest.log.kafka.marker;
+package dev.attest.log.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.attest.log.kafka.marker;
+package dev.attest.log.transaction;
 
 import dev.attest.log.TransactionWriter.Timings;
 
@@ -7,7 +7,7 @@ import dev.attest.log.TransactionWriter.Timings;
  * so more frequent commits can only lengthen that queue, in which every result and every fence waits ({@code
  * journal/marker-queues.md}).
  */
-public final class MarkerPacer {
+final class MarkerPacer {
     static final long MAX_PAUSE_MS = 500;
 
     /** Covers the interval at which a producer asks whether its transaction is complete. */
@@ -22,12 +22,12 @@ public final class MarkerPacer {
     private double queueDelayMs;
 
     /** Returns the time from {@code commit} to the first attempt to begin again. A later one would hide a shrinking queue. */
-    public long computeBeginDelayMs(Timings commit) {
+    long computeBeginDelayMs(Timings commit) {
         return commit.produceMs() + TOLERANCE_MS + Math.max(0, Math.round(queueDelayMs / 2));
     }
 
     /** Notes that the next transaction began {@code elapsedMs} after {@code commit}, and returns the pause before its use. */
-    public long computePauseMs(Timings commit, long elapsedMs) {
+    long computePauseMs(Timings commit, long elapsedMs) {
         // The markers replicate like the batches. The completion and the next begin replicate like the commit.
         long expectedMs = commit.produceMs() + 2 * commit.endTransactionMs() + TOLERANCE_MS;
         long sampleMs = Math.max(-MAX_SAMPLE_MS, Math.min(MAX_SAMPLE_MS, elapsedMs - expectedMs));

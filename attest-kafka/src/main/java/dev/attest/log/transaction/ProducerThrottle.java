@@ -1,5 +1,6 @@
-package dev.attest.log.kafka.protocol;
+package dev.attest.log.transaction;
 
+import java.util.function.LongSupplier;
 /**
  * What the brokers' quotas demand of one session's producers, which share them. A broker accepts the request that exceeds a quota, and then ignores
  * the connection for as long as the excess requires. Thread-safe.
@@ -8,9 +9,16 @@ public final class ProducerThrottle {
     /** One large request would be throttled for minutes, and so would the heartbeats that share its quota. */
     private static final long MIN_REQUEST_LIMIT_BYTES = 1 << 20;
 
-    private volatile long endMs = BrokerConnections.getNowMs();
+    private final LongSupplier clockMs;
+    private volatile long endMs;
     private volatile long totalMs;
     private long requestLimitBytes = MIN_REQUEST_LIMIT_BYTES;
+
+    /** {@code clockMs} is monotonic. */
+    public ProducerThrottle(LongSupplier clockMs) {
+        this.clockMs = clockMs;
+        endMs = clockMs.getAsLong();
+    }
 
     synchronized void recordResponse(long requestBytes, int throttleMs) {
         if (throttleMs <= 0) {
@@ -18,7 +26,7 @@ public final class ProducerThrottle {
             return;
         }
         requestLimitBytes = Math.max(MIN_REQUEST_LIMIT_BYTES, requestBytes / 2);
-        long nowMs = BrokerConnections.getNowMs();
+        long nowMs = clockMs.getAsLong();
         long newEndMs = Math.max(endMs, nowMs + throttleMs);
         totalMs += newEndMs - Math.max(endMs, nowMs);
         endMs = newEndMs;
@@ -29,8 +37,8 @@ public final class ProducerThrottle {
     }
 
     /** Returns the time until no broker throttles the producer. */
-    long getRemainingMs() {
-        return Math.max(0, endMs - BrokerConnections.getNowMs());
+    public long getRemainingMs() {
+        return Math.max(0, endMs - clockMs.getAsLong());
     }
 
     /** Includes the remaining time. */

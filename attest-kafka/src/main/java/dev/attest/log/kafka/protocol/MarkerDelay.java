@@ -1,8 +1,6 @@
-package dev.attest.log.kafka.marker;
+package dev.attest.log.kafka.protocol;
 
-import dev.attest.log.kafka.protocol.OffsetLookup;
-import dev.attest.log.kafka.protocol.RequestLoop;
-import dev.attest.log.kafka.protocol.TransactionalProducer.WrittenRange;
+import dev.attest.log.transaction.WrittenRange;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,14 +8,14 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 
 /** Measures when a committed transaction becomes visible to {@code read_committed} readers. */
-public final class MarkerDelay {
+final class MarkerDelay {
     private static final long MAX_DELAY_MS = 5_000;
     private static final long MIN_POLL_INTERVAL_MS = 4;
 
     private MarkerDelay() {}
 
     /** Gives the time from {@code commitNanos} until the last stable offsets have passed {@code ranges}, up to 5 s. */
-    public static CompletableFuture<Long> measureDelayMs(
+    static CompletableFuture<Long> measureDelayMs(
             RequestLoop loop, Map<TopicPartition, WrittenRange> ranges, long commitNanos) {
         Map<TopicPartition, WrittenRange> pending = new ConcurrentHashMap<>(ranges);
         CompletableFuture<?>[] lookups = ranges.entrySet().stream()

@@ -1,4 +1,4 @@
-package dev.attest.log.kafka.protocol;
+package dev.attest.log.transaction;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,7 +16,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class PartitionWrite {
     final TopicPartition partition;
-    private final Deque<BatchEncoder.Batch> unacknowledged;
+    private final Deque<EncodedBatch> unacknowledged;
     private final NavigableMap<Integer, Long> offsetsBySequence = new TreeMap<>();
     final int recordCount;
     boolean isInFlight;
@@ -24,9 +24,9 @@ final class PartitionWrite {
     /** The metadata's leader epoch at the last request for the first batch. */
     int leaderEpoch = -1;
 
-    PartitionWrite(TopicPartition partition, List<BatchEncoder.Batch> batches) {
+    PartitionWrite(TopicPartition partition, List<? extends EncodedBatch> batches) {
         this.partition = partition;
-        BatchEncoder.Batch last = batches.get(batches.size() - 1);
+        EncodedBatch last = batches.get(batches.size() - 1);
         recordCount = last.baseSequence() + last.recordCount();
         unacknowledged = new ArrayDeque<>(batches);
     }
@@ -47,14 +47,14 @@ final class PartitionWrite {
         return unacknowledged.isEmpty();
     }
 
-    BatchEncoder.Batch getNextBatch() {
+    EncodedBatch getNextBatch() {
         return unacknowledged.getFirst();
     }
 
     long getUnsentBytes() {
         return unacknowledged.stream()
                 .skip(isInFlight ? 1 : 0)
-                .mapToLong(batch -> batch.records().sizeInBytes())
+                .mapToLong(EncodedBatch::sizeBytes)
                 .sum();
     }
 

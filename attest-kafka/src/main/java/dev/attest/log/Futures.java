@@ -1,7 +1,5 @@
-package dev.attest.log.kafka;
+package dev.attest.log;
 
-import dev.attest.log.Log;
-import dev.attest.log.LogException;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -14,11 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Adapts the futures and threads of Kafka clients to the contract of {@link Log}. */
-final class Futures {
+public final class Futures {
     private Futures() {}
 
     /** Returns a future that fails with a {@link LogException} which names {@code operation} and the cause. */
-    static <T> CompletableFuture<T> translateFailure(String operation, Supplier<? extends CompletionStage<T>> call) {
+    public static <T> CompletableFuture<T> translateFailure(String operation, Supplier<? extends CompletionStage<T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         try {
             call.get().whenComplete((value, error) -> {
@@ -35,7 +33,7 @@ final class Futures {
     }
 
     /** Returns a future that is empty if {@code future} fails with {@code errorType}. */
-    static <T> CompletableFuture<Optional<T>> ignoreError(CompletableFuture<T> future, Class<?> errorType) {
+    public static <T> CompletableFuture<Optional<T>> ignoreError(CompletableFuture<T> future, Class<?> errorType) {
         return future.handle((value, error) -> {
             if (error != null && !errorType.isInstance(unwrapCause(error))) {
                 throw new CompletionException(unwrapCause(error));
@@ -45,7 +43,7 @@ final class Futures {
     }
 
     /** Returns the values of those {@code futures} that have one, by key. */
-    static <K, V> CompletableFuture<NavigableMap<K, V>> collectValues(Map<K, CompletableFuture<Optional<V>>> futures) {
+    public static <K, V> CompletableFuture<NavigableMap<K, V>> collectValues(Map<K, CompletableFuture<Optional<V>>> futures) {
         return CompletableFuture.allOf(futures.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> {
                     NavigableMap<K, V> values = new TreeMap<>();
@@ -54,18 +52,18 @@ final class Futures {
                 });
     }
 
-    static CompletableFuture<Void> createDelay(long delayMs) {
+    public static CompletableFuture<Void> createDelay(long delayMs) {
         return CompletableFuture.runAsync(
                 () -> {}, CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run));
     }
 
-    static LogException createFailure(String operation, Throwable error) {
+    public static LogException createFailure(String operation, Throwable error) {
         Throwable cause = unwrapCause(error);
         return new LogException("Cannot " + operation + ": " + describeError(cause), cause);
     }
 
     /** Kafka clients often put the reason in the innermost cause only. */
-    static String describeError(Throwable error) {
+    public static String describeError(Throwable error) {
         Throwable root = error;
         while (root.getCause() != null) {
             root = root.getCause();
@@ -73,12 +71,12 @@ final class Futures {
         return error.getCause() == null ? error.toString() : error.getMessage() + " (" + root + ")";
     }
 
-    static Throwable unwrapCause(Throwable error) {
+    public static Throwable unwrapCause(Throwable error) {
         boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
         return isWrapper && error.getCause() != null ? unwrapCause(error.getCause()) : error;
     }
 
-    static Thread createThread(String name, Runnable task) {
+    public static Thread createThread(String name, Runnable task) {
         Thread thread = new Thread(task, "attest-" + name);
         thread.setDaemon(true);
         return thread;

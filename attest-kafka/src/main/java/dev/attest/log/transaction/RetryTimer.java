@@ -1,23 +1,25 @@
-package dev.attest.log.kafka.protocol;
+package dev.attest.log.transaction;
 
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.producer.ProducerConfig;
 
 /** A delay that grows from {@code retry.backoff.ms} to {@code retry.backoff.max.ms}. */
 final class RetryTimer {
     private final long initialDelayMs;
     private final long maxDelayMs;
     private long delayMs;
-    private long deadlineNanos = System.nanoTime();
+    private final EventLoop loop;
+    private long deadlineNanos;
 
-    RetryTimer(ProducerConfig config) {
-        initialDelayMs = Math.max(1, config.getLong(ProducerConfig.RETRY_BACKOFF_MS_CONFIG));
-        maxDelayMs = config.getLong(ProducerConfig.RETRY_BACKOFF_MAX_MS_CONFIG);
+    RetryTimer(EventLoop loop, ProducerSettings settings) {
+ this.loop = loop;
+        initialDelayMs = Math.max(1, settings.retryBackoffMs());
+        maxDelayMs = settings.maxRetryBackoffMs();
+reset();
     }
 
     void reset() {
         delayMs = 0;
-        deadlineNanos = System.nanoTime();
+        deadlineNanos = loop.getNowNanos();
     }
 
     void backOff() {
@@ -31,10 +33,10 @@ final class RetryTimer {
 
     private void startDelay(long requestedMs) {
         delayMs = Math.min(maxDelayMs, Math.max(initialDelayMs, requestedMs));
-        deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs);
+        deadlineNanos = loop.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(delayMs);
     }
 
     long getRemainingMs() {
-        return Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
+        return Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - loop.getNowNanos()));
     }
 }
