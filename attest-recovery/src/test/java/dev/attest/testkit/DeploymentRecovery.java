@@ -1,5 +1,9 @@
 package dev.attest.testkit;
 
+import dev.attest.store.StateDirectories;
+import dev.attest.store.StoreOptions;
+import dev.attest.testkit.simulation.SimulatedDisk;
+import java.util.stream.Collectors;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.recovery.DamagedLog;
@@ -19,8 +23,12 @@ import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Runs those recovery actions on a {@link Deployment} that need no disk. */
-record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
+/** Runs recovery actions on a {@link Deployment}, with {@code disk} as the local one. */
+record DeploymentRecovery(Deployment deployment, SimulatedDisk disk) implements RecoveryEnvironment {
+DeploymentRecovery(Deployment deployment) {
+this(deployment, new SimulatedDisk(0));
+}
+
     void applyAction(Consumer<DamagedLog> action) {
         new Recovery(this, Set.of()).apply(action);
     }
@@ -57,7 +65,7 @@ record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
 
     @Override
     public Map<TopicPartition, Long> readPublishedOffsets() {
-        return Map.of();
+return deployment.cluster.getGroupOffsets().entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
     }
 
     @Override
@@ -65,12 +73,12 @@ record LogOnlyRecovery(Deployment deployment) implements RecoveryEnvironment {
 
     @Override
     public FileSystem getFileSystem() {
-        throw new UnsupportedOperationException();
+return disk.mount();
     }
 
     @Override
     public StateDirectory lockDirectory(Path path) {
-        throw new UnsupportedOperationException();
+return StateDirectories.open(getFileSystem(), path, StoreOptions.forTests(), Runnable::run, getRandom());
     }
 
     @Override

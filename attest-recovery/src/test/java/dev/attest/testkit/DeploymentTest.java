@@ -170,7 +170,7 @@ class DeploymentTest {
         Application shortWindow = defineDeduplication(Duration.ofHours(1));
         Application longWindow = defineDeduplication(Duration.ofDays(7));
         deployment.deploy(longWindow, 0, 1);
-        new LogOnlyRecovery(deployment).applyAction(log -> Repin.unpinWindows(log));
+        new DeploymentRecovery(deployment).applyAction(log -> Repin.unpinWindows(log));
         deployment.deploy(shortWindow, 0);
 
         deployment.deploy(longWindow, 1);
@@ -185,7 +185,7 @@ class DeploymentTest {
     void unpinnedWindowOutlastsARestartAndIsPinnedByTheShorterOne() {
         Application longWindow = defineDeduplication(Duration.ofDays(7));
         deployment.deploy(longWindow, 0, 1);
-        new LogOnlyRecovery(deployment).applyAction(log -> Repin.unpinWindows(log));
+        new DeploymentRecovery(deployment).applyAction(log -> Repin.unpinWindows(log));
 
         deployment.deploy(longWindow, 1);
         deployOneByOne(defineDeduplication(Duration.ofHours(1)));
@@ -360,10 +360,10 @@ class DeploymentTest {
         ControlRecord halt = new ControlRecord.Halt(0, "an input position is out of range");
         var unusedAppend = deployment.operator.append(halt);
         deployment.deploy(withTable, 0);
-        new LogOnlyRecovery(deployment)
+        new DeploymentRecovery(deployment)
                 .applyAction(log -> MoveInput.movePositions(
                         log, List.of(0), Map.of("input", 0L), false, new ResultPolicy(true, false, false)));
-        new LogOnlyRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
+        new DeploymentRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
         deployment.settle();
         assertThat(deployment.readValues("output", 0)).containsExactly("a", "row");
     }
@@ -404,9 +404,9 @@ class DeploymentTest {
         deployment.cluster.deleteTopic("added");
         var unusedAppend = deployment.operator.append(new ControlRecord.Halt(0, "an input position is out of range"));
         deployment.settle();
-        new LogOnlyRecovery(deployment)
+        new DeploymentRecovery(deployment)
                 .applyAction(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT));
-        new LogOnlyRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
+        new DeploymentRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
         loseControlTopicAndRepin(FORWARDING);
         processValue("c");
         assertResults("a", "b", "c");
@@ -443,7 +443,7 @@ class DeploymentTest {
     private void loseControlTopicAndRepin(Application next) {
         deployment.killWorker(0);
         deployment.cluster.createTopic(Deployment.INTERNAL_TOPICS.getControl().topic(), 1, 1 << 20);
-        new LogOnlyRecovery(deployment).applyAction(log -> Repin.replaceIdentity(log));
+        new DeploymentRecovery(deployment).applyAction(log -> Repin.replaceIdentity(log));
         deployment.deploy(next, 0);
     }
 

@@ -562,12 +562,12 @@ class ExpiredTombstoneTest {
     }
 
     private void moveInput(ResultPolicy policy) {
-        new LogOnlyRecovery(deployment)
+        new DeploymentRecovery(deployment)
                 .applyAction(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, policy));
     }
 
     private void resumeTask() {
-        new LogOnlyRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
+        new DeploymentRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
     }
 
     private void deleteAndCompact(long delayMs) {

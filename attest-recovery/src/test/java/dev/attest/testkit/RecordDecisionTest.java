@@ -134,10 +134,10 @@ class RecordDecisionTest {
         input.loseTail(1);
         var unused = deployment.operator.append(new ControlRecord.Halt(0, "an input position is out of range"));
         deployment.settle();
-        new LogOnlyRecovery(deployment)
+        new DeploymentRecovery(deployment)
                 .applyAction(log -> MoveInput.movePositions(
                         log, List.of(0), Map.of(INPUT.name(), 1L), false, new ResultPolicy(true, false, false)));
-        new LogOnlyRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
+        new DeploymentRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
     }
 
     private void sendValues(String... values) {

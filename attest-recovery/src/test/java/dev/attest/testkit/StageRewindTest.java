@@ -53,7 +53,7 @@ class StageRewindTest {
         List<String> expected = new ArrayList<>(List.of("a", "b"));
         expected.addAll(deployment.readValues(topic, PARTITION));
         assertThat(expected).hasSizeGreaterThan(2);
-        LogOnlyRecovery recovery = new LogOnlyRecovery(deployment);
+        DeploymentRecovery recovery = new DeploymentRecovery(deployment);
         recovery.applyAction(log -> MoveInput.movePositions(
                 log, List.of(PARTITION), Map.of(topic, startOffset), false, new ResultPolicy(true, false, false)));
         recovery.applyAction(log -> Resume.clearHalts(log, List.of(PARTITION), ResultPolicy.EXACT));

@@ -119,7 +119,7 @@ class UnknownInputIdTest {
     }
 
     private void runAction(Consumer<DamagedLog> action) {
-        new LogOnlyRecovery(deployment).applyAction(action);
+        new DeploymentRecovery(deployment).applyAction(action);
     }
 
     private void sendValue(String topic, String value) {

@@ -1,5 +1,8 @@
 package dev.attest.testkit;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Base64;
 import dev.attest.api.Application;
 import dev.attest.control.ControlState;
 import dev.attest.control.ControlWriter;
@@ -43,8 +46,22 @@ final class Deployment {
 
     /** Replaces the topics by those that an older release has left at feature level 1. */
     void loadLevel1Fixture(String name) {
-        ClusterFixture.loadFile(
-                Path.of("../attest-testkit/src/test/resources/level-1", name + ".txt"), cluster, scheduler);
+        ClusterFixture.loadFile(getLevel1Path(name), cluster, scheduler);
+    }
+
+    /** Gives a worker the state directory that an older release has left at feature level 1. Each line has a path and its bytes. */
+    SimulatedDisk loadLevel1Disk(int workerIndex, String name) throws IOException {
+        SimulatedDisk disk = new SimulatedDisk(workerIndex);
+        for (String line : Files.readAllLines(getLevel1Path(name))) {
+            String[] fields = line.split(" ", -1);
+            disk.writeFile(Path.of(fields[0]), Base64.getDecoder().decode(fields[1]));
+        }
+        disks.put(workerIndex, disk);
+        return disk;
+    }
+
+    private static Path getLevel1Path(String name) {
+        return Path.of("../attest-testkit/src/test/resources/level-1", name + ".txt");
     }
 
     /** Starts or restarts the workers with {@code application}, and lets the placement settle. */
