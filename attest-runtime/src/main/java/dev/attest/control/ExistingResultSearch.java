@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.stream.Stream;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
@@ -21,7 +22,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for a committed result of a record that an input still has, unless the application was reset. It samples each
+ * Looks for a committed result of a record that an input still has, unless the application was reset. Without a {@link ResultFormat},
+ * any record of a committed transaction can be one. It samples each
  * output partition at exponentially growing distances from its end, so its cost is logarithmic in the partition's size.
  */
 final class ExistingResultSearch {
@@ -32,12 +34,14 @@ final class ExistingResultSearch {
     private static final CompletableFuture<Optional<String>> NOT_FOUND =
             CompletableFuture.completedFuture(Optional.empty());
 
+    private record Sample(ConsumerRecord<byte[], byte[]> record, boolean isTransactional) {}
+
     private final Log log;
     private final List<String> inputs;
     private final Identity actual;
-    private final ResultFormat format;
+    private final @Nullable ResultFormat format;
     private final Scheduling scheduling;
-    private final Request<Boolean> wasReset;
+    private final Request<Boolean> isExempt;
     private final Iterator<TopicPartition> partitions;
     private final List<Request<Optional<String>>> searches = new ArrayList<>();
     private @Nullable String finding;
@@ -47,23 +51,31 @@ final class ExistingResultSearch {
             List<String> inputs,
             List<String> outputs,
             Identity actual,
-            ResultFormat format,
+            @Nullable ResultFormat format,
             Scheduling scheduling) {
         this.log = log;
         this.inputs = inputs;
         this.actual = actual;
         this.format = format;
         this.scheduling = scheduling;
-        wasReset = new Request<>("read the state flag", scheduling, log::isStateFlagCleared);
-        partitions = outputs.stream()
-                .flatMap(topic -> IntStream.range(0, getPartitionCount(topic))
-                        .mapToObj(index -> new TopicPartition(topic, index)))
-                .iterator();
+        isExempt = new Request<>("read the state flag and the offsets of the inputs", scheduling,
+ () -> log.isStateFlagCleared().thenCombine(hasInputRecords(), (wasReset, hasInput) -> wasReset || !hasInput));
+        partitions = streamPartitions(outputs).iterator();
+    }
+
+    private Stream<TopicPartition> streamPartitions(List<String> topics) {
+        return topics.stream().flatMap(topic -> IntStream.range(0, getPartitionCount(topic)).mapToObj(index -> new TopicPartition(topic, index)));
+    }
+
+    private CompletableFuture<Boolean> hasInputRecords() {
+        return streamPartitions(inputs)
+                .map(input -> log.getOffsets(input).thenApply(range -> range.start() < range.end()))
+                .reduce(CompletableFuture.completedFuture(false), (first, second) -> first.thenCombine(second, Boolean::logicalOr));
     }
 
     /** Returns whether the search has ended. */
     boolean poll() {
-        if (!wasReset.poll()) {
+        if (!isExempt.poll()) {
             return false;
         }
         for (var search : List.copyOf(searches)) {
@@ -72,7 +84,7 @@ final class ExistingResultSearch {
                 finding = search.getResult().orElse(finding);
             }
         }
-        if (finding != null || wasReset.getResult()) {
+        if (finding != null || isExempt.getResult()) {
             return true;
         }
         while (searches.size() < MAX_CONCURRENT_PARTITION_COUNT && partitions.hasNext()) {
@@ -103,19 +115,19 @@ final class ExistingResultSearch {
     }
 
     /** Reads from {@code offset} until a page has decided results. {@code undecided} has one batch for each producer ID. */
-    private CompletableFuture<List<ConsumerRecord<byte[], byte[]>>> readCommittedResults(
+    private CompletableFuture<List<Sample>> readCommittedResults(
             TopicPartition output, long offset, long end, Map<Long, List<ConsumerRecord<byte[], byte[]>>> undecided) {
         return readPage(output, offset).thenCompose(page -> {
-            List<ConsumerRecord<byte[], byte[]>> results = new ArrayList<>();
+            List<Sample> results = new ArrayList<>();
             for (BatchHeader batch : page.batches()) {
                 if (batch.kind() == BatchHeader.Kind.PLAIN) {
-                    results.addAll(page.decodeRecords(batch));
+                    page.decodeRecords(batch).forEach(record -> results.add(new Sample(record, false)));
                 } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL) {
                     undecided.computeIfAbsent(batch.producerId(), producerId -> page.decodeRecords(batch));
                 } else {
                     var decided = undecided.remove(batch.producerId());
                     if (decided != null && batch.kind() == BatchHeader.Kind.COMMIT) {
-                        results.addAll(decided);
+                        decided.forEach(record -> results.add(new Sample(record, true)));
                     }
                 }
             }
@@ -125,22 +137,29 @@ final class ExistingResultSearch {
         });
     }
 
-    private CompletableFuture<Optional<String>> compareSamples(List<ConsumerRecord<byte[], byte[]>> records) {
-        var results = records.stream()
-                .filter(record -> format.findOrigin(record) != null)
-                .toList();
+    private CompletableFuture<Optional<String>> compareSamples(List<Sample> samples) {
+        if (format == null) {
+            return CompletableFuture.completedFuture(samples.stream().filter(Sample::isTransactional).findFirst()
+                    .map(sample -> describePosition(sample.record()) + " is committed, and can be a result of " + inputs));
+        }
+        List<Sample> results = samples.stream().filter(sample -> format.findOrigin(sample.record(), sample.isTransactional()) != null).toList();
         CompletableFuture<Optional<String>> search = NOT_FOUND;
         for (int index = results.size() - 1; index >= 0; index -= 1 + results.size() / SAMPLES_PER_PAGE) {
-            ConsumerRecord<byte[], byte[]> result = results.get(index);
+            Sample result = results.get(index);
             for (String input : inputs) {
-                search = continueUnlessFound(search, () -> compareWithInput(result, input));
+                search = continueUnlessFound(search, () -> compareWithInput(format, result, input));
             }
         }
         return search;
     }
 
-    private CompletableFuture<Optional<String>> compareWithInput(ConsumerRecord<byte[], byte[]> result, String topic) {
-        ResultFormat.Origin origin = format.findOrigin(result);
+    private static String describePosition(ConsumerRecord<byte[], byte[]> record) {
+        return "offset " + record.offset() + " of " + record.topic() + "-" + record.partition();
+    }
+
+    private CompletableFuture<Optional<String>> compareWithInput(ResultFormat format, Sample sample, String topic) {
+        ConsumerRecord<byte[], byte[]> result = sample.record();
+        ResultFormat.Origin origin = format.findOrigin(result, sample.isTransactional());
         if (origin == null || origin.partition() >= getPartitionCount(topic)) {
             return NOT_FOUND;
         }
@@ -151,8 +170,7 @@ final class ExistingResultSearch {
                         .flatMap(batch -> page.decodeRecords(batch).stream())
                         .filter(record -> record.offset() == origin.offset() && format.isResultOf(result, record))
                         .findFirst()
-                        .map(record -> "offset " + result.offset() + " of " + result.topic() + "-" + result.partition()
-                                + " is already the result of offset " + record.offset() + " of " + input));
+                        .map(record -> describePosition(result) + " is already the result of " + describePosition(record)));
     }
 
     /** Other partitions can fill a response, so an empty page below the high watermark is read again. */

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.program.Program;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.log.Log;
@@ -23,6 +24,7 @@ final class FirstStartAdmission {
     private final String applicationId;
     private final List<String> inputs;
     private final List<String> outputs;
+    private final boolean hasHeldInput;
     private final Identity actual;
     private final FirstStartOptions options;
     private final Scheduling scheduling;
@@ -31,12 +33,14 @@ final class FirstStartAdmission {
     private @Nullable ExistingResultSearch results;
     private @Nullable String refusal;
 
-    /** {@code topics} excludes the dead-letter topic, which applications may share. */
-    FirstStartAdmission(Log log, Topics topics, Identity actual, FirstStartOptions options, Scheduling scheduling) {
+    FirstStartAdmission(Log log, Program program, Identity actual, FirstStartOptions options, Scheduling scheduling) {
         this.log = log;
         this.actual = actual;
         this.options = options;
         this.scheduling = scheduling;
+        // Applications may share the dead-letter topic.
+Topics topics = program.retainDeadLetterTopic(Set.of()).getTopics();
+hasHeldInput = program.hasHeldInput();
         applicationId = topics.applicationId();
         inputs = topics.inputs().stream()
                 .filter(topic -> !topics.isTable(topic) && !topics.managed().contains(topic))
@@ -112,7 +116,8 @@ final class FirstStartAdmission {
 
     private boolean pollExistingResults() {
         ResultFormat format = options.resultFormat();
-        if (format == null || !options.sharingApplicationIds().isEmpty()) {
+// The output of a handover has the old system's results, which only a format tells from this application's.
+        if ((format == null && hasHeldInput) || !options.sharingApplicationIds().isEmpty()) {
             return true;
         }
         if (results == null) {
@@ -123,10 +128,10 @@ final class FirstStartAdmission {
         }
         String finding = results.getFinding();
         if (finding != null) {
-            refusal = finding
-                    + ", which this new application would write again. Check application.id. If the application's"
+            refusal = finding + ", so this new application could repeat results. Check application.id. If the application's"
                     + " topics were lost, start a worker that has its disk, or restore a backup (docs/runbook.md). To write"
-                    + " all results again, run 'attest reset' first";
+                    + " all results again, run 'attest reset' first. If another system wrote that record, give any name of it in "
+                    + AttestConfig.TOPICS_SHARED_WITH;
         }
         return true;
     }

@@ -161,7 +161,7 @@ final class IdentityRegistration implements AutoCloseable {
     private boolean pollAdmission(Identity actual) {
         if (admission == null) {
             admission = new FirstStartAdmission(
-                    log, program.retainDeadLetterTopic(Set.of()).getTopics(), actual, context.firstStart(), scheduling);
+                    log, program, actual, context.firstStart(), scheduling);
         }
         if (admission.getRefusal() == null && !(membership.poll() && admission.poll())) {
             return false;

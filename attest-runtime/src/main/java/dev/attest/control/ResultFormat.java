@@ -8,9 +8,9 @@ public interface ResultFormat {
     /** A position in an input topic. */
     record Origin(int partition, long offset) {}
 
-    /** Returns the position that {@code result} names, or null if it has another format. */
+    /** Returns the position that {@code result} names, or null if it cannot be a result that the application would write. */
     @Nullable
-    Origin findOrigin(ConsumerRecord<byte[], byte[]> result);
+    Origin findOrigin(ConsumerRecord<byte[], byte[]> result, boolean isTransactional);
 
     /** Returns whether {@code result} belongs to {@code input}, which is the record at its origin. */
     boolean isResultOf(ConsumerRecord<byte[], byte[]> result, ConsumerRecord<byte[], byte[]> input);

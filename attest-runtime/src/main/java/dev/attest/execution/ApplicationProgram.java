@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.api.InputMode;
 import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
@@ -102,6 +103,11 @@ public final class ApplicationProgram implements Program {
     @Override
     public FeatureLevel getMinFeatureLevel() {
         return application.hasOrderedStages() ? FeatureLevel.LEVEL_4 : FeatureLevel.MINIMUM;
+    }
+
+    @Override
+    public boolean hasHeldInput() {
+        return application.inputs().stream().anyMatch(input -> input.mode() == InputMode.HELD);
     }
 
     @Override

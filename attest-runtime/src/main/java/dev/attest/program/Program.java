@@ -21,6 +21,11 @@ public interface Program {
     /** Returns the outputs in which a task writes only to its own partition, if they have one partition per task. */
     List<String> listPartitionPreservingOutputs();
 
+    /** Returns whether an input starts where a handover says, instead of at its oldest record. */
+    default boolean hasHeldInput() {
+        return false;
+    }
+
     default boolean hasOrderedStages() {
         return false;
     }

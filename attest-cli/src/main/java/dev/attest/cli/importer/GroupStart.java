@@ -1,5 +1,7 @@
 package dev.attest.cli.importer;
 
+import java.util.Map;
+import java.util.function.IntToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.RunningWorker;
@@ -61,6 +63,18 @@ public final class GroupStart {
                 cluster.close();
             }
         }
+    }
+
+    /**
+     * Returns the lowest offset, by partition, that the old system has not processed. It is {@link Long#MAX_VALUE} while that
+     * system runs, and for an application that has already started.
+     */
+    public IntToLongFunction fetchStartOffsets() {
+        if (!input.fetchGroupOffsets(cluster.getApplicationId()).isEmpty() || fence.fetchState() == GroupFence.State.HAS_OLD_MEMBERS) {
+            return partition -> Long.MAX_VALUE;
+        }
+        Map<Integer, Long> offsets = input.fetchGroupOffsets(groupId);
+        return partition -> offsets.getOrDefault(partition, 0L);
     }
 
     /** Runs until the process ends. Without {@code startsTasks}, it only renews and monitors the fence of {@code attest cutover}. */

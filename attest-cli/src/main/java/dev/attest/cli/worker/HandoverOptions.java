@@ -1,5 +1,7 @@
 package dev.attest.cli.worker;
 
+import dev.attest.control.ResultFormat;
+import java.util.function.BiFunction;
 import dev.attest.RunningWorker;
 import dev.attest.api.Application;
 import dev.attest.cli.ConnectionOptions;
@@ -7,7 +9,6 @@ import dev.attest.cli.JobOptions;
 import dev.attest.cli.importer.GroupStart;
 import dev.attest.cli.importer.RetiredInputMonitor;
 import dev.attest.payments.Payments;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -57,13 +58,14 @@ final class HandoverOptions {
 
     /** Checks the group before {@code starter} creates anything. */
     RunningWorker startWorker(
-            ConnectionOptions connection, JobOptions job, Function<Application, RunningWorker> starter) {
+            ConnectionOptions connection, JobOptions job, BiFunction<Application, ResultFormat, RunningWorker> starter) {
         GroupStart groupStart = groupId == null
                 ? null
                 : GroupStart.checkGroup(connection, job.inputTopic, groupId, /* startsTasks= */ !awaitsCutover)
                         .orElse(null);
         RunningWorker worker = starter.apply(Payments.createApplication(
-                job.inputTopic, job.outputTopic, job.window, job.partitioner, groupStart != null || awaitsCutover));
+                job.inputTopic, job.outputTopic, job.window, job.partitioner, groupStart != null || awaitsCutover),
+ groupStart == null || awaitsCutover ? new PaymentResultFormat() : new PaymentResultFormat(groupStart.fetchStartOffsets()));
         if (groupStart != null) {
             groupStart.startThread(/* startsTasks= */ !awaitsCutover, isOldSystemStopped, job.outputTopic, worker);
         }

@@ -1,5 +1,6 @@
 package dev.attest.cli.worker;
 
+import java.util.function.IntToLongFunction;
 import dev.attest.control.ResultFormat;
 import dev.attest.payments.PaymentResults;
 import java.nio.charset.StandardCharsets;
@@ -10,12 +11,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The results of the payments job. */
 final class PaymentResultFormat implements ResultFormat {
+    private final @Nullable IntToLongFunction startOffsets;
+
+    /** For an application that starts at the oldest payment. */
+    PaymentResultFormat() {
+        startOffsets = null;
+    }
+
+    /**
+     * For a takeover at {@code startOffsets}, by partition. The old system's results are those of earlier payments, and those outside
+     * transactions.
+     */
+    PaymentResultFormat(IntToLongFunction startOffsets) {
+        this.startOffsets = startOffsets;
+    }
+
     @Override
-    public @Nullable Origin findOrigin(ConsumerRecord<byte[], byte[]> result) {
+    public @Nullable Origin findOrigin(ConsumerRecord<byte[], byte[]> result, boolean isTransactional) {
         Matcher fields = matchResult(result);
-        return fields == null
-                ? null
-                : new Origin(Integer.parseInt(fields.group("partition")), Long.parseLong(fields.group("offset")));
+        if (fields == null) {
+            return null;
+        }
+        Origin origin = new Origin(Integer.parseInt(fields.group("partition")), Long.parseLong(fields.group("offset")));
+        return startOffsets == null || (isTransactional && origin.offset() >= startOffsets.applyAsLong(origin.partition())) ? origin : null;
     }
 
     /** A rejection has no payment ID, so its timestamp is compared instead. */

@@ -11,7 +11,6 @@ import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.LocalPaths;
 import dev.attest.control.FirstStartOptions;
-import dev.attest.control.ResultFormat;
 import dev.attest.task.WorkerListener;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -157,12 +156,10 @@ public final class PaymentsCommand implements Callable<Integer> {
         AttestConfig config = createConfig();
         HttpEndpoints endpoints = http.bindEndpoints();
         HttpEndpoints queries = queryPort == null ? null : new HttpEndpoints(queryHost, queryPort);
-        // The output of a takeover has the results of the old system.
-        ResultFormat resultFormat = handover.groupId == null ? new PaymentResultFormat() : null;
         RunningWorker worker = handover.startWorker(
                 connection,
                 job,
-                application -> endpoints == null
+                (application, resultFormat) -> endpoints == null
                         ? Attest.start(application, config, new WorkerListener() {}, resultFormat)
                         : MonitoredWorker.startWorker(application, config, endpoints, resultFormat));
         if (queries != null) {

@@ -1,5 +1,7 @@
 package dev.attest.cli.worker;
 
+import dev.attest.api.Partitioner;
+import dev.attest.control.ResultFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +41,8 @@ class FirstStartAdmissionTest {
 
     private Scheduler scheduler;
     private SimulatedCluster cluster;
+    private ResultFormat resultFormat = new PaymentResultFormat();
+    private boolean isHeld;
 
     FirstStartAdmissionTest() {
         createCluster(1);
@@ -138,6 +142,61 @@ class FirstStartAdmissionTest {
         assertAdmitted(host);
     }
 
+    @Test
+    void jobWithoutAResultFormatIsRefusedAfterACommittedTransactionInItsOutput() {
+        resultFormat = null;
+        Host host = new Host("app", "input", "output");
+        appendPayment("p-1");
+        appendResult("p-2").commit();
+        assertRefused(host, "offset 0 of output-39 is committed, and can be a result of [input]");
+
+        assertAdmitted(new Host("app", "input", "output", "another-system"));
+        assertAdmitted(new Host("without-input", "empty-input", "output"));
+    }
+
+    @Test
+    void jobWithoutAResultFormatAcceptsPlainAndAbortedRecords() {
+        resultFormat = null;
+        Host host = new Host("app", "input", "output");
+        appendPayment("p-1");
+        appendResult("p-1").abort();
+        cluster.append(createRecord("output", "another producer's record"));
+        assertAdmitted(host);
+    }
+
+    @Test
+    void handoverWithoutAResultFormatAcceptsTheResultsOfTheOldSystem() {
+        resultFormat = null;
+        isHeld = true;
+        Host host = new Host("app", "input", "output");
+        appendPayment("p-1");
+        appendResult("p-1").commit();
+        assertAdmitted(host);
+    }
+
+    @Test
+    void takeoverIsRefusedOnlyAfterACommittedResultAtItsStartOffset() {
+        isHeld = true;
+        resultFormat = new PaymentResultFormat(partition -> 0);
+        Host host = new Host("app", "input", "output");
+        appendPayment("p-1");
+        appendResult("p-1").commit();
+        assertRefused(host, "is already the result of offset 0 of input-39");
+
+        resultFormat = new PaymentResultFormat(partition -> 1);
+        assertAdmitted(new Host("app", "input", "output"));
+    }
+
+    @Test
+    void takeoverAcceptsTheResultsOfASystemWithoutTransactions() {
+        isHeld = true;
+        resultFormat = new PaymentResultFormat(partition -> 0);
+        Host host = new Host("app", "input", "output");
+        appendPayment("p-1");
+        cluster.append(createResult("p-1"));
+        assertAdmitted(host);
+    }
+
     private void appendPayment(String paymentId) {
         cluster.append(createRecord(
                 "input", "{\"payment_id\":\"" + paymentId + "\",\"currency\":\"EUR\",\"amount_minor\":1}"));
@@ -145,12 +204,16 @@ class FirstStartAdmissionTest {
 
     private SimulatedTransaction appendResult(String paymentId) {
         SimulatedTransaction transaction = cluster.beginTransaction();
-        transaction.append(createRecord(
+        transaction.append(createResult(paymentId));
+        return transaction;
+    }
+
+    private static ProducerRecord<byte[], byte[]> createResult(String paymentId) {
+        return createRecord(
                 "output",
                 "{\"status\":\"accepted\",\"payment_id\":\"" + paymentId
                         + "\",\"currency\":\"EUR\",\"total_minor\":1,\"payment_count\":1,\"partition\":"
-                        + LAST_PARTITION + ",\"offset\":0}"));
-        return transaction;
+                        + LAST_PARTITION + ",\"offset\":0}");
     }
 
     private static ProducerRecord<byte[], byte[]> createRecord(String topic, String value) {
@@ -185,7 +248,7 @@ class FirstStartAdmissionTest {
 
         Host(String id, String input, String output, String... sharingIds) {
             super(scheduler);
-            Program program = new ApplicationProgram(Payments.createApplication(input, output, Duration.ofDays(7)), id);
+            Program program = new ApplicationProgram(Payments.createApplication(input, output, Duration.ofDays(7), Partitioner.LEARNED, isHeld), id);
             Topics topics = program.getTopics();
             Set<String> existing =
                     cluster.describeTopics(topics.listAll()).topics().keySet();
@@ -212,7 +275,7 @@ class FirstStartAdmissionTest {
                             List::of,
                             FeatureLevel.MINIMUM,
                             () -> true,
-                            new FirstStartOptions(Set.of(sharingIds), new PaymentResultFormat())));
+                            new FirstStartOptions(Set.of(sharingIds), resultFormat)));
         }
 
         @Override
