@@ -16,7 +16,8 @@ public final class Futures {
     private Futures() {}
 
     /** Returns a future that fails with a {@link LogException} which names {@code operation} and the cause. */
-    public static <T> CompletableFuture<T> translateFailure(String operation, Supplier<? extends CompletionStage<T>> call) {
+    public static <T> CompletableFuture<T> translateFailure(
+            String operation, Supplier<? extends CompletionStage<T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
         try {
             call.get().whenComplete((value, error) -> {
@@ -43,7 +44,8 @@ public final class Futures {
     }
 
     /** Returns the values of those {@code futures} that have one, by key. */
-    public static <K, V> CompletableFuture<NavigableMap<K, V>> collectValues(Map<K, CompletableFuture<Optional<V>>> futures) {
+    public static <K, V> CompletableFuture<NavigableMap<K, V>> collectValues(
+            Map<K, CompletableFuture<Optional<V>>> futures) {
         return CompletableFuture.allOf(futures.values().toArray(CompletableFuture<?>[]::new))
                 .thenApply(unused -> {
                     NavigableMap<K, V> values = new TreeMap<>();

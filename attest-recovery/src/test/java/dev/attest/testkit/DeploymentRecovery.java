@@ -1,9 +1,5 @@
 package dev.attest.testkit;
 
-import dev.attest.store.StateDirectories;
-import dev.attest.store.StoreOptions;
-import dev.attest.testkit.simulation.SimulatedDisk;
-import java.util.stream.Collectors;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.recovery.DamagedLog;
@@ -12,22 +8,26 @@ import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Clock;
+import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
+import dev.attest.store.StoreOptions;
 import dev.attest.store.io.FileSystem;
+import dev.attest.testkit.simulation.SimulatedDisk;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Runs recovery actions on a {@link Deployment}, with {@code disk} as the local one. */
 record DeploymentRecovery(Deployment deployment, SimulatedDisk disk) implements RecoveryEnvironment {
-DeploymentRecovery(Deployment deployment) {
-this(deployment, new SimulatedDisk(0));
-}
+    DeploymentRecovery(Deployment deployment) {
+        this(deployment, new SimulatedDisk(0));
+    }
 
     void applyAction(Consumer<DamagedLog> action) {
         new Recovery(this, Set.of()).apply(action);
@@ -65,7 +65,9 @@ this(deployment, new SimulatedDisk(0));
 
     @Override
     public Map<TopicPartition, Long> readPublishedOffsets() {
-return deployment.cluster.getGroupOffsets().entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
+        return deployment.cluster.getGroupOffsets().entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().offset()));
     }
 
     @Override
@@ -73,12 +75,12 @@ return deployment.cluster.getGroupOffsets().entrySet().stream().collect(Collecto
 
     @Override
     public FileSystem getFileSystem() {
-return disk.mount();
+        return disk.mount();
     }
 
     @Override
     public StateDirectory lockDirectory(Path path) {
-return StateDirectories.open(getFileSystem(), path, StoreOptions.forTests(), Runnable::run, getRandom());
+        return StateDirectories.open(getFileSystem(), path, StoreOptions.forTests(), Runnable::run, getRandom());
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.attest.testkit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.attest.api.Application;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
@@ -10,6 +13,7 @@ import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.recovery.SetAside;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,8 +23,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /**
  * The disks of feature level 1 have no topic IDs, so only the consumer group shows their age once the changelog and the control
@@ -29,7 +31,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 class Level1ReseedTest {
     private static final Path DIRECTORY = Path.of("/state");
     private static final ResultPolicy RESULTS_MATCH = new ResultPolicy(false, false, true);
-    private static final List<Integer> PARTITIONS = IntStream.range(0, Deployment.TASK_COUNT).boxed().toList();
+    private static final List<Integer> PARTITIONS =
+            IntStream.range(0, Deployment.TASK_COUNT).boxed().toList();
 
     private final Deployment deployment = new Deployment(1, "input", "output");
 
@@ -48,7 +51,8 @@ class Level1ReseedTest {
 
         recovery.applyAction(Level1ReseedTest::reseedTasks);
 
-        assertThatThrownBy(() -> recovery.applyAction(Level1ReseedTest::resumeTasks)).hasMessageContaining("tasks without a commit");
+        assertThatThrownBy(() -> recovery.applyAction(Level1ReseedTest::resumeTasks))
+                .hasMessageContaining("tasks without a commit");
     }
 
     @Test
@@ -57,11 +61,15 @@ class Level1ReseedTest {
 
         recovery.applyAction(Level1ReseedTest::reseedTasks);
         recovery.applyAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(), true, RESULTS_MATCH));
+        recovery.applyAction(log -> SetAside.moveCopies(log, List.of(), DIRECTORY, false));
         recovery.applyAction(Level1ReseedTest::resumeTasks);
 
-        List.of("a", "b", "c").forEach(value -> deployment.sendToAll("input", value, deployment.scheduler.getEpochMs()));
+        List.of("a", "b", "c")
+                .forEach(value -> deployment.sendToAll("input", value, deployment.scheduler.getEpochMs()));
         deployment.deploy(createApplication(), 0);
-        PARTITIONS.forEach(partition -> assertThat(deployment.readValues("output", partition)).containsExactly("a", "b", "c"));
+        deployment.getWorker(0).throwNextHalt();
+        PARTITIONS.forEach(partition ->
+                assertThat(deployment.readValues("output", partition)).containsExactly("a", "b", "c"));
     }
 
     private static void reseedTasks(DamagedLog log) {
@@ -78,7 +86,9 @@ class Level1ReseedTest {
         return Application.builder()
                 .addStore(seen)
                 .addOutput(output, Partitioning.SAME_AS_INPUT)
-                .addInput(Topic.of("input", Serdes.String(), Serdes.String()), Processors.deduplicate(seen, record -> record.getValue(), Processors.forward(output)))
+                .addInput(
+                        Topic.of("input", Serdes.String(), Serdes.String()),
+                        Processors.deduplicate(seen, record -> record.getValue(), Processors.forward(output)))
                 .build();
     }
 }

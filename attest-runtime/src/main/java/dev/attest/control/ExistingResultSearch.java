@@ -1,6 +1,5 @@
 package dev.attest.control;
 
-import java.util.stream.Stream;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -58,19 +58,26 @@ final class ExistingResultSearch {
         this.actual = actual;
         this.format = format;
         this.scheduling = scheduling;
-        isExempt = new Request<>("read the state flag and the offsets of the inputs", scheduling,
- () -> log.isStateFlagCleared().thenCombine(hasInputRecords(), (wasReset, hasInput) -> wasReset || !hasInput));
+        isExempt = new Request<>(
+                "read the state flag and the offsets of the inputs",
+                scheduling,
+                () -> log.isStateFlagCleared()
+                        .thenCombine(hasInputRecords(), (wasReset, hasInput) -> wasReset || !hasInput));
         partitions = streamPartitions(outputs).iterator();
     }
 
     private Stream<TopicPartition> streamPartitions(List<String> topics) {
-        return topics.stream().flatMap(topic -> IntStream.range(0, getPartitionCount(topic)).mapToObj(index -> new TopicPartition(topic, index)));
+        return topics.stream()
+                .flatMap(topic -> IntStream.range(0, getPartitionCount(topic))
+                        .mapToObj(index -> new TopicPartition(topic, index)));
     }
 
     private CompletableFuture<Boolean> hasInputRecords() {
         return streamPartitions(inputs)
                 .map(input -> log.getOffsets(input).thenApply(range -> range.start() < range.end()))
-                .reduce(CompletableFuture.completedFuture(false), (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+                .reduce(
+                        CompletableFuture.completedFuture(false),
+                        (first, second) -> first.thenCombine(second, Boolean::logicalOr));
     }
 
     /** Returns whether the search has ended. */
@@ -139,10 +146,15 @@ final class ExistingResultSearch {
 
     private CompletableFuture<Optional<String>> compareSamples(List<Sample> samples) {
         if (format == null) {
-            return CompletableFuture.completedFuture(samples.stream().filter(Sample::isTransactional).findFirst()
-                    .map(sample -> describePosition(sample.record()) + " is committed, and can be a result of " + inputs));
+            return CompletableFuture.completedFuture(samples.stream()
+                    .filter(Sample::isTransactional)
+                    .findFirst()
+                    .map(sample ->
+                            describePosition(sample.record()) + " is committed, and can be a result of " + inputs));
         }
-        List<Sample> results = samples.stream().filter(sample -> format.findOrigin(sample.record(), sample.isTransactional()) != null).toList();
+        List<Sample> results = samples.stream()
+                .filter(sample -> format.findOrigin(sample.record(), sample.isTransactional()) != null)
+                .toList();
         CompletableFuture<Optional<String>> search = NOT_FOUND;
         for (int index = results.size() - 1; index >= 0; index -= 1 + results.size() / SAMPLES_PER_PAGE) {
             Sample result = results.get(index);
@@ -170,7 +182,8 @@ final class ExistingResultSearch {
                         .flatMap(batch -> page.decodeRecords(batch).stream())
                         .filter(record -> record.offset() == origin.offset() && format.isResultOf(result, record))
                         .findFirst()
-                        .map(record -> describePosition(result) + " is already the result of " + describePosition(record)));
+                        .map(record ->
+                                describePosition(result) + " is already the result of " + describePosition(record)));
     }
 
     /** Other partitions can fill a response, so an empty page below the high watermark is read again. */

@@ -1,10 +1,10 @@
 package dev.attest.control;
 
-import dev.attest.program.Program;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.program.Program;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import java.util.Iterator;
@@ -39,8 +39,8 @@ final class FirstStartAdmission {
         this.options = options;
         this.scheduling = scheduling;
         // Applications may share the dead-letter topic.
-Topics topics = program.retainDeadLetterTopic(Set.of()).getTopics();
-hasHeldInput = program.hasHeldInput();
+        Topics topics = program.retainDeadLetterTopic(Set.of()).getTopics();
+        hasHeldInput = program.hasHeldInput();
         applicationId = topics.applicationId();
         inputs = topics.inputs().stream()
                 .filter(topic -> !topics.isTable(topic) && !topics.managed().contains(topic))
@@ -116,7 +116,7 @@ hasHeldInput = program.hasHeldInput();
 
     private boolean pollExistingResults() {
         ResultFormat format = options.resultFormat();
-// The output of a handover has the old system's results, which only a format tells from this application's.
+        // The output of a handover has the old system's results, which only a format tells from this application's.
         if ((format == null && hasHeldInput) || !options.sharingApplicationIds().isEmpty()) {
             return true;
         }
@@ -128,7 +128,8 @@ hasHeldInput = program.hasHeldInput();
         }
         String finding = results.getFinding();
         if (finding != null) {
-            refusal = finding + ", so this new application could repeat results. Check application.id. If the application's"
+            refusal = finding
+                    + ", so this new application could repeat results. Check application.id. If the application's"
                     + " topics were lost, start a worker that has its disk, or restore a backup (docs/runbook.md). To write"
                     + " all results again, run 'attest reset' first. If another system wrote that record, give any name of it in "
                     + AttestConfig.TOPICS_SHARED_WITH;

@@ -160,8 +160,7 @@ final class IdentityRegistration implements AutoCloseable {
     /** Returns true once the new application is known to repeat no results. */
     private boolean pollAdmission(Identity actual) {
         if (admission == null) {
-            admission = new FirstStartAdmission(
-                    log, program, actual, context.firstStart(), scheduling);
+            admission = new FirstStartAdmission(log, program, actual, context.firstStart(), scheduling);
         }
         if (admission.getRefusal() == null && !(membership.poll() && admission.poll())) {
             return false;

@@ -1,8 +1,8 @@
 package dev.attest.execution;
 
-import dev.attest.api.InputMode;
 import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
+import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;

@@ -1,8 +1,5 @@
 package dev.attest.testkit;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.Base64;
 import dev.attest.api.Application;
 import dev.attest.control.ControlState;
 import dev.attest.control.ControlWriter;
@@ -16,8 +13,11 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package dev.attest.testkit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
@@ -10,7 +12,6 @@ import dev.attest.api.WindowedSetSpec;
 import java.time.Duration;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A commit of feature level 1 has no attributes. Each fixture has a call that depends on one, and that waited for a higher level. */
 class Level1AttributesTest {
@@ -39,11 +40,21 @@ class Level1AttributesTest {
     /** The worker restarted between the two records of the replay. */
     @Test
     void upgradeKeepsTheEndOfAReplay() {
-        upgrade("replay-end", Application.builder()
-                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
-                .addInput(INPUT, InputMode.HELD, task -> record -> task.getOutput(OUTPUT)
-                        .emit(record.getKey(), "replayed=" + task.getHandover(INPUT).isReplayed(record.getOffset())))
-                .addInput(OTHER, task -> record -> task.getHandover(INPUT).takeOver(0, 2)));
+        upgrade(
+                "replay-end",
+                Application.builder()
+                        .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                        .addInput(
+                                INPUT,
+                                InputMode.HELD,
+                                task -> record -> task.getOutput(OUTPUT)
+                                        .emit(
+                                                record.getKey(),
+                                                "replayed="
+                                                        + task.getHandover(INPUT)
+                                                                .isReplayed(record.getOffset())))
+                        .addInput(
+                                OTHER, task -> record -> task.getHandover(INPUT).takeOver(0, 2)));
 
         assertThat(deployment.readValues("output", 0)).containsExactly("replayed=true", "replayed=true");
     }
@@ -53,7 +64,10 @@ class Level1AttributesTest {
         return Application.builder()
                 .addStore(seen)
                 .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
-                .addInput(INPUT, InputMode.UNTIMED, Processors.deduplicate(seen, record -> record.getValue(), Processors.forward(OUTPUT)));
+                .addInput(
+                        INPUT,
+                        InputMode.UNTIMED,
+                        Processors.deduplicate(seen, record -> record.getValue(), Processors.forward(OUTPUT)));
     }
 
     private void upgrade(String fixture, ApplicationBuilder application) {

@@ -1,7 +1,5 @@
 package dev.attest.cli.importer;
 
-import java.util.Map;
-import java.util.function.IntToLongFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.RunningWorker;
@@ -12,8 +10,10 @@ import dev.attest.migration.GroupTakeover;
 import dev.attest.migration.TopicView;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,7 +70,8 @@ public final class GroupStart {
      * system runs, and for an application that has already started.
      */
     public IntToLongFunction fetchStartOffsets() {
-        if (!input.fetchGroupOffsets(cluster.getApplicationId()).isEmpty() || fence.fetchState() == GroupFence.State.HAS_OLD_MEMBERS) {
+        if (!input.fetchGroupOffsets(cluster.getApplicationId()).isEmpty()
+                || fence.fetchState() == GroupFence.State.HAS_OLD_MEMBERS) {
             return partition -> Long.MAX_VALUE;
         }
         Map<Integer, Long> offsets = input.fetchGroupOffsets(groupId);

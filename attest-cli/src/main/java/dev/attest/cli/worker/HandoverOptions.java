@@ -1,14 +1,14 @@
 package dev.attest.cli.worker;
 
-import dev.attest.control.ResultFormat;
-import java.util.function.BiFunction;
 import dev.attest.RunningWorker;
 import dev.attest.api.Application;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.importer.GroupStart;
 import dev.attest.cli.importer.RetiredInputMonitor;
+import dev.attest.control.ResultFormat;
 import dev.attest.payments.Payments;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -58,14 +58,23 @@ final class HandoverOptions {
 
     /** Checks the group before {@code starter} creates anything. */
     RunningWorker startWorker(
-            ConnectionOptions connection, JobOptions job, BiFunction<Application, ResultFormat, RunningWorker> starter) {
+            ConnectionOptions connection,
+            JobOptions job,
+            BiFunction<Application, ResultFormat, RunningWorker> starter) {
         GroupStart groupStart = groupId == null
                 ? null
                 : GroupStart.checkGroup(connection, job.inputTopic, groupId, /* startsTasks= */ !awaitsCutover)
                         .orElse(null);
-        RunningWorker worker = starter.apply(Payments.createApplication(
-                job.inputTopic, job.outputTopic, job.window, job.partitioner, groupStart != null || awaitsCutover),
- groupStart == null || awaitsCutover ? new PaymentResultFormat() : new PaymentResultFormat(groupStart.fetchStartOffsets()));
+        RunningWorker worker = starter.apply(
+                Payments.createApplication(
+                        job.inputTopic,
+                        job.outputTopic,
+                        job.window,
+                        job.partitioner,
+                        groupStart != null || awaitsCutover),
+                groupStart == null || awaitsCutover
+                        ? new PaymentResultFormat()
+                        : new PaymentResultFormat(groupStart.fetchStartOffsets()));
         if (groupStart != null) {
             groupStart.startThread(/* startsTasks= */ !awaitsCutover, isOldSystemStopped, job.outputTopic, worker);
         }

@@ -1,10 +1,10 @@
 package dev.attest.cli.worker;
 
-import java.util.function.IntToLongFunction;
 import dev.attest.control.ResultFormat;
 import dev.attest.payments.PaymentResults;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,10 @@ final class PaymentResultFormat implements ResultFormat {
             return null;
         }
         Origin origin = new Origin(Integer.parseInt(fields.group("partition")), Long.parseLong(fields.group("offset")));
-        return startOffsets == null || (isTransactional && origin.offset() >= startOffsets.applyAsLong(origin.partition())) ? origin : null;
+        return startOffsets == null
+                        || (isTransactional && origin.offset() >= startOffsets.applyAsLong(origin.partition()))
+                ? origin
+                : null;
     }
 
     /** A rejection has no payment ID, so its timestamp is compared instead. */

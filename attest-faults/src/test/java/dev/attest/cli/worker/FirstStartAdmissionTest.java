@@ -1,10 +1,9 @@
 package dev.attest.cli.worker;
 
-import dev.attest.api.Partitioner;
-import dev.attest.control.ResultFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord;
@@ -12,6 +11,7 @@ import dev.attest.control.Definition;
 import dev.attest.control.FirstStartOptions;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.RegistrationContext;
+import dev.attest.control.ResultFormat;
 import dev.attest.control.WorkerId;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.Log;
@@ -248,7 +248,8 @@ class FirstStartAdmissionTest {
 
         Host(String id, String input, String output, String... sharingIds) {
             super(scheduler);
-            Program program = new ApplicationProgram(Payments.createApplication(input, output, Duration.ofDays(7), Partitioner.LEARNED, isHeld), id);
+            Program program = new ApplicationProgram(
+                    Payments.createApplication(input, output, Duration.ofDays(7), Partitioner.LEARNED, isHeld), id);
             Topics topics = program.getTopics();
             Set<String> existing =
                     cluster.describeTopics(topics.listAll()).topics().keySet();

@@ -1,10 +1,8 @@
 package dev.attest.log.kafka;
 
-import dev.attest.log.Futures;
-import dev.attest.log.transaction.ProducerThrottle;
-import dev.attest.log.transaction.ProducerWriter;
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
+import dev.attest.log.Futures;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -29,10 +27,12 @@ import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorClocks;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
 import dev.attest.log.kafka.protocol.DiscardingEncoder;
+import dev.attest.log.kafka.protocol.KafkaProducerTransport;
 import dev.attest.log.kafka.protocol.LeaderConfirmation;
 import dev.attest.log.kafka.protocol.OffsetLookup;
-import dev.attest.log.kafka.protocol.KafkaProducerTransport;
 import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.transaction.ProducerThrottle;
+import dev.attest.log.transaction.ProducerWriter;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -103,8 +103,7 @@ public final class KafkaLog implements Log {
         settings = new ClientSettings(config);
         try {
             AbstractConfig requestConfig = settings.createRequestConfig();
-            Supplier<BrokerConnections> factory =
-                    () -> new BrokerConnections(requestConfig);
+            Supplier<BrokerConnections> factory = () -> new BrokerConnections(requestConfig);
             // The first instance validates the settings on the caller's thread.
             Iterator<BrokerConnections> first = List.of(factory.get()).iterator();
             requests = new RequestLoop(
@@ -235,9 +234,15 @@ public final class KafkaLog implements Log {
                 () -> addChild(() -> new WriterThread(
                                 settings,
                                 topics.getTransactionalId(producerId),
-                                new KafkaProducerTransport.Context(requests, this::readBatches, receiptPublisher, topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE), () -> markerGuard != null),
+                                new KafkaProducerTransport.Context(
+                                        requests,
+                                        this::readBatches,
+                                        receiptPublisher,
+                                        topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE),
+                                        () -> markerGuard != null),
                                 throttle,
-                                transport -> new ProducerWriter(transport, throttle, turnCount, topics.listTransactionalTopics()),
+                                transport -> new ProducerWriter(
+                                        transport, throttle, turnCount, topics.listTransactionalTopics()),
                                 children::remove))
                         .start());
     }
@@ -606,9 +611,8 @@ public final class KafkaLog implements Log {
     /** Appends have their own loop because they use the producer's settings. */
     private synchronized RequestLoop getAppendLoop() {
         if (appendLoop == null) {
-            RequestLoop loop = new RequestLoop(
-                    () -> new BrokerConnections(settings.createAppenderConfig()),
-                    Appender.TIMEOUT_MS);
+            RequestLoop loop =
+                    new RequestLoop(() -> new BrokerConnections(settings.createAppenderConfig()), Appender.TIMEOUT_MS);
             Client unused = addChild(() -> loop::close);
             settings.createThread("append", loop).start();
             appendLoop = loop;

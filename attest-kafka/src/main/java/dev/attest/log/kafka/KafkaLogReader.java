@@ -1,7 +1,7 @@
 package dev.attest.log.kafka;
 
-import dev.attest.log.Futures;
 import dev.attest.log.Cursor;
+import dev.attest.log.Futures;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.kafka.fetch.FetchQueues;

@@ -1,6 +1,8 @@
 package dev.attest.log.transaction;
 
 import dev.attest.log.Futures;
+import dev.attest.log.transaction.ProducerTransport.BatchResult;
+import dev.attest.log.transaction.ProducerTransport.ProduceResult;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,21 +10,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import dev.attest.log.transaction.ProducerTransport.BatchResult;
-import dev.attest.log.transaction.ProducerTransport.ProduceResult;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends a transaction's batches to all their leaders in parallel, until each is acknowledged by all in-sync replicas. */
 final class BatchSender {
     private static final long POLL_TIMEOUT_MS = 50;
 
-    private record Exchange(int brokerId, List<PartitionWrite> writes, long requestBytes, CompletableFuture<ProduceResult> response) {}
+    private record Exchange(
+            int brokerId, List<PartitionWrite> writes, long requestBytes, CompletableFuture<ProduceResult> response) {}
 
     private final ProducerTransport transport;
     private final EventLoop loop;
@@ -134,7 +135,9 @@ final class BatchSender {
             if (!write.isInFlight) {
                 int leader = transport.findLeader(write.partition);
                 if (leader != ProducerTransport.NO_LEADER) {
-                    writesByLeader.computeIfAbsent(leader, unused -> new ArrayList<>()).add(write);
+                    writesByLeader
+                            .computeIfAbsent(leader, unused -> new ArrayList<>())
+                            .add(write);
                 }
             }
         }
@@ -158,7 +161,8 @@ final class BatchSender {
             batches.put(write.partition, batch);
             write.markSent(transport.getLeaderEpoch(write.partition));
         }
-        exchanges.add(new Exchange(leader, candidates.subList(0, batches.size()), totalBytes, transport.sendBatches(leader, batches)));
+        exchanges.add(new Exchange(
+                leader, candidates.subList(0, batches.size()), totalBytes, transport.sendBatches(leader, batches)));
     }
 
     /** Returns whether {@code exchange} has ended. A batch that its response does not acknowledge is sent again. */
@@ -167,7 +171,9 @@ final class BatchSender {
             return false;
         }
         exchange.writes().forEach(write -> write.isInFlight = false);
-        ProduceResult response = Futures.ignoreError(exchange.response(), DisconnectException.class).join().orElse(null);
+        ProduceResult response = Futures.ignoreError(exchange.response(), DisconnectException.class)
+                .join()
+                .orElse(null);
         if (response == null) {
             lastError = "no response from broker " + exchange.brokerId();
             retries.backOff();

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
+
 /** One transaction's {@link MarkerCheck}, which starts only when it is needed. */
 final class CommitConfirmation implements AutoCloseable {
     private static final long POLL_INTERVAL_MS = 20;
@@ -21,7 +22,8 @@ final class CommitConfirmation implements AutoCloseable {
     private final Map<TopicPartition, WrittenRange> ranges;
     private volatile @Nullable MarkerCheck check;
 
-    CommitConfirmation(ProducerTransport transport, TransactionId transaction, Map<TopicPartition, WrittenRange> ranges) {
+    CommitConfirmation(
+            ProducerTransport transport, TransactionId transaction, Map<TopicPartition, WrittenRange> ranges) {
         this.transport = transport;
         this.transaction = transaction;
         this.ranges = ranges;
@@ -56,14 +58,22 @@ final class CommitConfirmation implements AutoCloseable {
         MarkerCheck current = Objects.requireNonNullElseGet(check, this::startCheck);
         check = current;
         CompletableFuture<Void> result = current.getResult();
-        return transport.getLoop().waitUntilDone(result, timeoutMs)
-                .thenCompose(unused -> result.isDone() ? result.thenApply(committed -> true) : CompletableFuture.completedFuture(false));
+        return transport
+                .getLoop()
+                .waitUntilDone(result, timeoutMs)
+                .thenCompose(unused -> result.isDone()
+                        ? result.thenApply(committed -> true)
+                        : CompletableFuture.completedFuture(false));
     }
 
     private MarkerCheck startCheck() {
         Map<TopicPartition, Long> lastOffsets = new HashMap<>();
         ranges.forEach((partition, range) -> lastOffsets.put(partition, range.lastOffset()));
-        return new MarkerCheck(transport::fetchBatches, () -> transport.getLoop().startTimer(POLL_INTERVAL_MS), transaction, lastOffsets);
+        return new MarkerCheck(
+                transport::fetchBatches,
+                () -> transport.getLoop().startTimer(POLL_INTERVAL_MS),
+                transaction,
+                lastOffsets);
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
+
 /** The requests of one transactional ID to its coordinator, repeated until they have a definite answer. */
 final class CoordinatorClient {
     private static final Supplier<CompletableFuture<?>> NO_CHECK = () -> CompletableFuture.completedFuture(null);
@@ -47,12 +48,19 @@ final class CoordinatorClient {
 
     /** Gives the first transaction. A repeated request writes again, so its answer is durable. */
     CompletableFuture<TransactionId> initialize() {
-        return new Call<>(settings.maxBlockMs(), CoordinatorConnection::initializeProducer, CoordinatorConnection::initializeProducer).start("InitProducerId");
+        return new Call<>(
+                        settings.maxBlockMs(),
+                        CoordinatorConnection::initializeProducer,
+                        CoordinatorConnection::initializeProducer)
+                .start("InitProducerId");
     }
 
     /** Adds {@code partitions} to the transaction, once its predecessor is complete. Repeating it has no effect. */
     CompletableFuture<?> addPartitions(TransactionId transaction, List<TopicPartition> partitions) {
-        return sendDurably("AddPartitionsToTxn", target -> target.addPartitions(transaction, partitions).thenApply(unused -> true), NO_CHECK);
+        return sendDurably(
+                "AddPartitionsToTxn",
+                target -> target.addPartitions(transaction, partitions).thenApply(unused -> true),
+                NO_CHECK);
     }
 
     /**
@@ -65,13 +73,21 @@ final class CoordinatorClient {
 
     /** Gives the transaction log's leader epoch at the broker that answered the last request, or -1 after an error of that request. */
     CompletableFuture<Integer> findLeaderEpoch() {
-        return Futures.ignoreError(Objects.requireNonNull(coordinator).readLeaderEpoch(), ApiException.class).thenApply(epoch -> epoch.orElse(-1));
+        return Futures.ignoreError(Objects.requireNonNull(coordinator).readLeaderEpoch(), ApiException.class)
+                .thenApply(epoch -> epoch.orElse(-1));
     }
 
-    private <T> CompletableFuture<T> sendDurably(String name, Function<CoordinatorConnection, CompletableFuture<T>> request, Supplier<CompletableFuture<?>> retryCheck) {
-        return new Call<>(settings.deliveryTimeoutMs(), request, target -> retryCheck.get()
-                        .thenCompose(unused -> request.apply(target))
-                        .thenCompose(unused -> confirmRequest(target, request)))
+    private <T> CompletableFuture<T> sendDurably(
+            String name,
+            Function<CoordinatorConnection, CompletableFuture<T>> request,
+            Supplier<CompletableFuture<?>> retryCheck) {
+        return new Call<>(
+                        settings.deliveryTimeoutMs(),
+                        request,
+                        target -> retryCheck
+                                .get()
+                                .thenCompose(unused -> request.apply(target))
+                                .thenCompose(unused -> confirmRequest(target, request)))
                 .start(name);
     }
 
@@ -79,15 +95,19 @@ final class CoordinatorClient {
      * A coordinator accepts a repeated commit or registration from its memory, without a write. So the answer is only a description, and
      * the rule of {@link dev.attest.log.fence.DurableState} applies.
      */
-    private static <T> CompletableFuture<T> confirmRequest(CoordinatorConnection target, Function<CoordinatorConnection, CompletableFuture<T>> request) {
-        return target.readLeaderEpoch().thenCompose(epoch -> request.apply(target).thenCompose(response -> target.appendProbe()
-                .thenCompose(unused -> target.readLeaderEpoch())
-                .thenApply(laterEpoch -> {
-                    if (!laterEpoch.equals(epoch)) {
-                        throw new NotCoordinatorException("the transaction coordinator was elected again");
-                    }
-                    return response;
-                })));
+    private static <T> CompletableFuture<T> confirmRequest(
+            CoordinatorConnection target, Function<CoordinatorConnection, CompletableFuture<T>> request) {
+        return target.readLeaderEpoch()
+                .thenCompose(epoch -> request.apply(target)
+                        .thenCompose(response -> target.appendProbe()
+                                .thenCompose(unused -> target.readLeaderEpoch())
+                                .thenApply(laterEpoch -> {
+                                    if (!laterEpoch.equals(epoch)) {
+                                        throw new NotCoordinatorException(
+                                                "the transaction coordinator was elected again");
+                                    }
+                                    return response;
+                                })));
     }
 
     private final class Call<T> {
@@ -98,7 +118,10 @@ final class CoordinatorClient {
         private boolean mayBeAppended;
 
         /** {@code repetition} replaces {@code request} once a coordinator may have appended it. */
-        Call(long timeoutMs, Function<CoordinatorConnection, CompletableFuture<T>> request, Function<CoordinatorConnection, CompletableFuture<T>> repetition) {
+        Call(
+                long timeoutMs,
+                Function<CoordinatorConnection, CompletableFuture<T>> request,
+                Function<CoordinatorConnection, CompletableFuture<T>> repetition) {
             this.timeoutMs = timeoutMs;
             this.request = request;
             this.repetition = repetition;
@@ -133,7 +156,10 @@ final class CoordinatorClient {
             }
             lastError = failure.toString();
             if (loop.getNowMs() - startMs > timeoutMs) {
-                throw new TimeoutException("no answer from the coordinator of " + settings.transactionalId() + " within " + timeoutMs + " ms", failure);
+                throw new TimeoutException(
+                        "no answer from the coordinator of " + settings.transactionalId() + " within " + timeoutMs
+                                + " ms",
+                        failure);
             }
             if (failure instanceof ConcurrentTransactionsException) {
                 retries.backOffSlowly();

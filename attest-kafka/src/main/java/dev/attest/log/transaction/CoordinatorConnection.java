@@ -4,6 +4,7 @@ import dev.attest.log.TransactionId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
+
 /**
  * One attempt of each request to the broker that was found to coordinate a transactional ID. A future fails with the response's
  * error, or with a {@code DisconnectException} if the broker may have handled the request without a response.

@@ -3,6 +3,7 @@ package dev.attest.log.transaction;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /** The thread and the clock of one producer. Its futures complete on that thread, and never after {@link #stop}. */
 public interface EventLoop {
     /** Runs {@code action} on the loop's thread, after all earlier ones and possibly before this call returns. Thread-safe. */

@@ -16,6 +16,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One producer's waits for the replication of its markers. The last stable offset shows it cheaply, unless another
  * producer's open transaction holds that offset back. The marker itself is then read.
@@ -64,7 +65,11 @@ final class MarkerWait {
         /** Where to continue in each partition whose marker is not found yet. */
         private final Map<TopicPartition, Long> searchOffsets = new HashMap<>();
 
-        Search(long producerId, Map<TopicPartition, WrittenRange> ranges, long timeoutMs, Set<TopicPartition> previouslySearched) {
+        Search(
+                long producerId,
+                Map<TopicPartition, WrittenRange> ranges,
+                long timeoutMs,
+                Set<TopicPartition> previouslySearched) {
             this.producerId = producerId;
             this.ranges = ranges;
             this.timeoutMs = timeoutMs;
@@ -88,25 +93,29 @@ final class MarkerWait {
         private CompletableFuture<Void> checkPartition(TopicPartition partition) {
             boolean isLate = getElapsedMs() > SEARCH_DELAY_MS;
             long firstOffset = Objects.requireNonNull(ranges.get(partition)).firstOffset();
-            return waitForResponse(partition, transport.fetchStableOffset(partition)).thenCompose(response -> {
-                long stableOffset = response.orElse(firstOffset);
-                if (stableOffset > firstOffset) {
-                    searchOffsets.remove(partition);
-                } else if (stableOffset < firstOffset && (isLate || previouslySearched.contains(partition))) {
-                    return findMarker(partition);
-                } else if (isLate) {
-                    waitReason = describeWait(partition);
-                }
-                return CompletableFuture.completedFuture(null);
-            });
+            return waitForResponse(partition, transport.fetchStableOffset(partition))
+                    .thenCompose(response -> {
+                        long stableOffset = response.orElse(firstOffset);
+                        if (stableOffset > firstOffset) {
+                            searchOffsets.remove(partition);
+                        } else if (stableOffset < firstOffset && (isLate || previouslySearched.contains(partition))) {
+                            return findMarker(partition);
+                        } else if (isLate) {
+                            waitReason = describeWait(partition);
+                        }
+                        return CompletableFuture.completedFuture(null);
+                    });
         }
 
         /** A marker that a fetch returns is replicated. */
         private CompletableFuture<Void> findMarker(TopicPartition partition) {
             searchedPartitions.add(partition);
-            return waitForResponse(partition, transport.fetchBatches(partition, Objects.requireNonNull(searchOffsets.get(partition))))
+            return waitForResponse(
+                            partition,
+                            transport.fetchBatches(partition, Objects.requireNonNull(searchOffsets.get(partition))))
                     .thenAccept(response -> response.ifPresent(page -> {
-                        if (page.batches().stream().anyMatch(batch -> batch.isMarker() && batch.producerId() == producerId)) {
+                        if (page.batches().stream()
+                                .anyMatch(batch -> batch.isMarker() && batch.producerId() == producerId)) {
                             searchOffsets.remove(partition);
                         } else {
                             searchOffsets.merge(partition, page.nextOffset(), Math::max);
@@ -115,13 +124,16 @@ final class MarkerWait {
         }
 
         /** Is empty after the timeout, and after an error with which the last stable offset can still pass the marker. */
-        private <T> CompletableFuture<Optional<T>> waitForResponse(TopicPartition partition, CompletableFuture<T> request) {
+        private <T> CompletableFuture<Optional<T>> waitForResponse(
+                TopicPartition partition, CompletableFuture<T> request) {
             return loop.waitUntilDone(request, MAX_POLL_INTERVAL_MS).thenCompose(unused -> {
                 if (request.isDone()) {
                     return request.thenApply(Optional::of).exceptionally(failure -> ignoreFailure(partition, failure));
                 }
                 waitReason = describeWait(partition) + ": no answer from its leader";
-                return getElapsedMs() > timeoutMs ? CompletableFuture.completedFuture(Optional.empty()) : waitForResponse(partition, request);
+                return getElapsedMs() > timeoutMs
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : waitForResponse(partition, request);
             });
         }
 

@@ -1,6 +1,7 @@
 package dev.attest.log.transaction;
 
 import java.util.function.LongSupplier;
+
 /**
  * What the brokers' quotas demand of one session's producers, which share them. A broker accepts the request that exceeds a quota, and then ignores
  * the connection for as long as the excess requires. Thread-safe.

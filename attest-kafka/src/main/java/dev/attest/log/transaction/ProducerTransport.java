@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+
 /** The single requests of one transactional ID. Only the thread of its {@link EventLoop} calls it, unless a method says otherwise. */
 public interface ProducerTransport {
     /** The leader of a partition whose leader is unknown. */

@@ -5,6 +5,7 @@ import dev.attest.log.GapCheck;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
+import dev.attest.log.transaction.TransactionalProducer.CommitRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,7 +21,6 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import dev.attest.log.transaction.TransactionalProducer.CommitRequest;
 
 /**
  * Runs the calls of one producer in order on its loop. While transactions follow each other closely and on
@@ -102,20 +102,24 @@ public class ProducerWriter implements TransactionWriter {
             Map<TopicPartition, GapCheck.Start> gapStarts) {
         CommitRequest request = new CommitRequest(outputs, changelogRecords, tasks, gapStarts, loop.getNowMs());
         isCommitRequested = true;
-        return Futures.translateFailure("commit a transaction", () -> submit(() -> {
-            isCommitRequested = false;
-            return commitRecords(request).thenApply(offsets -> {
-                lastCommit = new Commit(offsets, previousEndNanos, getProducer().isNearLastEpoch());
-                return offsets.changelogOffsets();
-            });
-        }));
+        return Futures.translateFailure(
+                "commit a transaction",
+                () -> submit(() -> {
+                    isCommitRequested = false;
+                    return commitRecords(request).thenApply(offsets -> {
+                        lastCommit = new Commit(
+                                offsets, previousEndNanos, getProducer().isNearLastEpoch());
+                        return offsets.changelogOffsets();
+                    });
+                }));
     }
 
     @Override
     public CompletableFuture<?> appendRecords(List<ProducerRecord<byte[], byte[]>> records) {
         return Futures.translateFailure(
                 "write to a transaction",
-                () -> submit(() -> waitForPreviousTransaction().thenCompose(unused -> getProducer().appendRecords(records))));
+                () -> submit(() -> waitForPreviousTransaction()
+                        .thenCompose(unused -> getProducer().appendRecords(records))));
     }
 
     @Override
@@ -206,7 +210,8 @@ public class ProducerWriter implements TransactionWriter {
     }
 
     private void recordCommit(TransactionalProducer.Offsets offsets, long idleMs) {
-        Set<TopicPartition> newPartitions = new HashSet<>(offsets.partitionOffsets().keySet());
+        Set<TopicPartition> newPartitions =
+                new HashSet<>(offsets.partitionOffsets().keySet());
         newPartitions.removeAll(previousOffsets.keySet());
         previousOffsets = offsets.partitionOffsets();
         hasConfirmedMarkers = false;
@@ -229,7 +234,8 @@ public class ProducerWriter implements TransactionWriter {
                         scheduleEmptyCommit();
                     }
                     idleSinceNanos = loop.getNowNanos();
-                    long pauseMs = pacer.computePauseMs(commit, TimeUnit.NANOSECONDS.toMillis(idleSinceNanos - previousEndNanos));
+                    long pauseMs = pacer.computePauseMs(
+                            commit, TimeUnit.NANOSECONDS.toMillis(idleSinceNanos - previousEndNanos));
                     loop.startTimer(pauseMs).thenAccept(readiness::complete);
                 });
     }
@@ -238,7 +244,8 @@ public class ProducerWriter implements TransactionWriter {
     private CompletableFuture<Void> beginExpectedTransaction(Set<TopicPartition> partitions) {
         // The tasks of one failover arrive within a handshake, and share a request.
         if (takeExpectedPartitions(partitions)) {
-            return getProducer().openConnections(List.copyOf(partitions), () -> isCommitRequested)
+            return getProducer()
+                    .openConnections(List.copyOf(partitions), () -> isCommitRequested)
                     .thenCompose(unused -> beginExpectedTransaction(partitions));
         } else if (partitions.isEmpty() || isCommitRequested) {
             return CompletableFuture.completedFuture(null);
@@ -262,7 +269,9 @@ public class ProducerWriter implements TransactionWriter {
     private void scheduleEmptyCommit() {
         long nowMs = loop.getNowMs();
         emptyCommitMs = Math.min(emptyCommitMs, nowMs + getMaxIdleMs());
-        startTimer(Math.max(0, emptyCommitMs - nowMs), () -> commitRecords(new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs())));
+        startTimer(
+                Math.max(0, emptyCommitMs - nowMs),
+                () -> commitRecords(new CommitRequest(List.of(), List.of(), List.of(), Map.of(), loop.getNowMs())));
     }
 
     /** Precedes every request of a transaction. */
@@ -274,7 +283,11 @@ public class ProducerWriter implements TransactionWriter {
         if (hasConfirmedMarkers || !transport.canSkipMarkers()) {
             return CompletableFuture.completedFuture(null);
         }
-        return markerWait.waitForMarkers(getProducer().getProducerId(), previousOffsets, getProducer().getSettings().deliveryTimeoutMs())
+        return markerWait
+                .waitForMarkers(
+                        getProducer().getProducerId(),
+                        previousOffsets,
+                        getProducer().getSettings().deliveryTimeoutMs())
                 .thenRun(() -> hasConfirmedMarkers = true);
     }
 
@@ -288,7 +301,9 @@ public class ProducerWriter implements TransactionWriter {
         timer = started;
         started.thenAccept(isDue -> {
             if (isDue) {
-                submit(() -> started.equals(timer) ? call.get().thenRun(() -> {}) : CompletableFuture.<Void>completedFuture(null));
+                submit(() -> started.equals(timer)
+                        ? call.get().thenRun(() -> {})
+                        : CompletableFuture.<Void>completedFuture(null));
             }
         });
     }

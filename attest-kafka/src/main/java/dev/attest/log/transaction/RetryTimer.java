@@ -11,10 +11,10 @@ final class RetryTimer {
     private long deadlineNanos;
 
     RetryTimer(EventLoop loop, ProducerSettings settings) {
- this.loop = loop;
+        this.loop = loop;
         initialDelayMs = Math.max(1, settings.retryBackoffMs());
         maxDelayMs = settings.maxRetryBackoffMs();
-reset();
+        reset();
     }
 
     void reset() {

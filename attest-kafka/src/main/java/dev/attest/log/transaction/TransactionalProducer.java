@@ -6,6 +6,7 @@ import dev.attest.log.OutputIndexer;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
+import dev.attest.log.TransactionWriter.Timings;
 import dev.attest.log.WriteReceipt;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,7 +26,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
-import dev.attest.log.TransactionWriter.Timings;
 
 /**
  * One transactional ID, initialized once, with one call in flight. It never aborts: after any failure the outcome is unknown, and
@@ -91,7 +91,8 @@ final class TransactionalProducer {
     /** Also loads the metadata of {@code topics}, so that the first commit does not wait for it. */
     CompletableFuture<?> initialize(List<String> topics) {
         topics.forEach(transport::addTopic);
-        return coordinator.initialize()
+        return coordinator
+                .initialize()
                 .thenCompose(first -> {
                     transaction = first;
                     return coordinator.findLeaderEpoch();
@@ -103,19 +104,22 @@ final class TransactionalProducer {
     CompletableFuture<?> openConnections(List<TopicPartition> partitions, BooleanSupplier isCancelled) {
         long deadlineMs = loop.getNowMs() + CONNECT_TIMEOUT_MS;
         // The first poll notices the connections that a broker has closed while they were idle.
-        return pollUntil(0, () -> isCancelled.getAsBoolean() || loop.getNowMs() >= deadlineMs || connectAll(partitions));
+        return pollUntil(
+                0, () -> isCancelled.getAsBoolean() || loop.getNowMs() >= deadlineMs || connectAll(partitions));
     }
 
     private CompletableFuture<Void> pollUntil(long timeoutMs, BooleanSupplier isDone) {
-        return loop.pollNetwork(timeoutMs).thenCompose(unused -> isDone.getAsBoolean()
-                ? CompletableFuture.completedFuture(null)
-                : pollUntil(CONNECT_POLL_INTERVAL_MS, isDone));
+        return loop.pollNetwork(timeoutMs)
+                .thenCompose(unused -> isDone.getAsBoolean()
+                        ? CompletableFuture.completedFuture(null)
+                        : pollUntil(CONNECT_POLL_INTERVAL_MS, isDone));
     }
 
     private boolean connectAll(List<TopicPartition> partitions) {
         boolean isConnected = coordinator.connect();
         for (TopicPartition partition : partitions) {
-            int leader = transport.hasPartition(partition) ? transport.findLeader(partition) : ProducerTransport.NO_LEADER;
+            int leader =
+                    transport.hasPartition(partition) ? transport.findLeader(partition) : ProducerTransport.NO_LEADER;
             isConnected &= leader == ProducerTransport.NO_LEADER || transport.connect(leader);
         }
         return isConnected;
@@ -171,7 +175,8 @@ final class TransactionalProducer {
 
     /** Like {@link #begin}, for partitions that the transaction may not need, so that a missing ACL is no failure. */
     CompletableFuture<Boolean> tryBegin(Set<TopicPartition> partitions) {
-        return Futures.ignoreError(begin(partitions), TopicAuthorizationException.class).thenApply(unused -> !addedPartitions.isEmpty());
+        return Futures.ignoreError(begin(partitions), TopicAuthorizationException.class)
+                .thenApply(unused -> !addedPartitions.isEmpty());
     }
 
     /** Writes {@code records} in the transaction. The next {@link #commit} has a record in each of their partitions. */
@@ -221,7 +226,8 @@ final class TransactionalProducer {
         private CompletableFuture<Void> sendRecords() {
             Map<TopicPartition, PartitionWrite> known = new LinkedHashMap<>();
             Map<TopicPartition, PartitionWrite> unknown = new LinkedHashMap<>();
-            writes.forEach((partition, write) -> (transport.hasPartition(partition) ? known : unknown).put(partition, write));
+            writes.forEach(
+                    (partition, write) -> (transport.hasPartition(partition) ? known : unknown).put(partition, write));
             return addPartitions(known.keySet())
                     .thenCompose(unused -> {
                         addedMs = loop.getNowMs();
@@ -234,26 +240,38 @@ final class TransactionalProducer {
         private CompletableFuture<Void> sendCorrections() {
             Map<TopicPartition, Long> firstOffsets = new HashMap<>(2 * writes.size());
             writes.forEach((partition, write) -> firstOffsets.put(partition, write.getOffset(0)));
-            Map<TopicPartition, PartitionWrite> corrections =
-                    encodeWrites(List.of(indexer.createCorrections(request.tasks(), coordinatorEpoch, firstOffsets)), writes);
-            return sender.sendAll(corrections.values()).thenRun(() -> writes.forEach((partition, first) -> {
-                PartitionWrite last = corrections.getOrDefault(partition, first);
-                ranges.put(partition, new WrittenRange(first.getOffset(0), last.getOffset(last.recordCount - 1), first.leaderEpoch));
-            }));
+            Map<TopicPartition, PartitionWrite> corrections = encodeWrites(
+                    List.of(indexer.createCorrections(request.tasks(), coordinatorEpoch, firstOffsets)), writes);
+            return sender.sendAll(corrections.values())
+                    .thenRun(() -> writes.forEach((partition, first) -> {
+                        PartitionWrite last = corrections.getOrDefault(partition, first);
+                        ranges.put(
+                                partition,
+                                new WrittenRange(
+                                        first.getOffset(0), last.getOffset(last.recordCount - 1), first.leaderEpoch));
+                    }));
         }
 
         private CompletableFuture<Void> checkGaps() {
             return waitFor(
                     "reading the changelog before the session's first commit of a task",
-                    GapCheck.checkGaps(transport::readBatches, request.gapStarts(), changelog -> getRange(changelog).firstOffset()));
+                    GapCheck.checkGaps(
+                            transport::readBatches,
+                            request.gapStarts(),
+                            changelog -> getRange(changelog).firstOffset()));
         }
 
         private CompletableFuture<Void> publishReceipts() {
             var receipts = WriteReceipt.createOffsets(
-                    request.tasks(), id, changelog -> getRange(changelog).firstOffset(), changelog -> getRange(changelog).lastOffset());
+                    request.tasks(),
+                    id,
+                    changelog -> getRange(changelog).firstOffset(),
+                    changelog -> getRange(changelog).lastOffset());
             return receipts.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : waitFor("waiting for the consumer group's coordinator to store a write receipt", transport.publishReceipts(receipts));
+                    : waitFor(
+                            "waiting for the consumer group's coordinator to store a write receipt",
+                            transport.publishReceipts(receipts));
         }
 
         /** Gives the next transaction once this one is certain to commit in all of {@link #ranges}. */
@@ -262,10 +280,14 @@ final class TransactionalProducer {
             CommitConfirmation markers = new CommitConfirmation(transport, id, ranges);
             confirmation = markers;
             long startNanos = loop.getNowNanos();
-            return coordinator.commit(id, markers::requireNoAbort)
+            return coordinator
+                    .commit(id, markers::requireNoAbort)
                     .thenCompose(next -> {
                         replicationNanos = loop.getNowNanos() - startNanos;
-                        return coordinator.findLeaderEpoch().thenCompose(epoch -> confirmCommit(epoch, markers)).thenApply(unused -> next);
+                        return coordinator
+                                .findLeaderEpoch()
+                                .thenCompose(epoch -> confirmCommit(epoch, markers))
+                                .thenApply(unused -> next);
                     })
                     .whenComplete((next, failure) -> markers.close());
         }
@@ -274,16 +296,26 @@ final class TransactionalProducer {
         private CompletableFuture<?> confirmCommit(int epoch, CommitConfirmation markers) {
             boolean mayBeElected = epoch < 0 || epoch != coordinatorEpoch;
             coordinatorEpoch = epoch;
-            return mayBeElected ? markers.requireCommit(settings.deliveryTimeoutMs()) : CompletableFuture.completedFuture(null);
+            return mayBeElected
+                    ? markers.requireCommit(settings.deliveryTimeoutMs())
+                    : CompletableFuture.completedFuture(null);
         }
 
         private Offsets finish(TransactionId next) {
             transaction = next;
             addedPartitions.clear();
             Timings timings = new Timings(
-                    startMs - request.requestedAtMs(), encodedMs - startMs, addedMs - encodedMs, sentMs - addedMs, loop.getNowMs() - sentMs);
-            long[] offsets = findLastOffsets(Stream.concat(request.changelogRecords().stream(), indexes.stream()).toList(), writes);
-            return new Offsets(id, Arrays.copyOf(offsets, request.changelogRecords().size()), ranges, timings);
+                    startMs - request.requestedAtMs(),
+                    encodedMs - startMs,
+                    addedMs - encodedMs,
+                    sentMs - addedMs,
+                    loop.getNowMs() - sentMs);
+            long[] offsets = findLastOffsets(
+                    Stream.concat(request.changelogRecords().stream(), indexes.stream())
+                            .toList(),
+                    writes);
+            return new Offsets(
+                    id, Arrays.copyOf(offsets, request.changelogRecords().size()), ranges, timings);
         }
 
         private WrittenRange getRange(TopicPartition partition) {
@@ -327,7 +359,9 @@ final class TransactionalProducer {
      * unreplicated state. If that is lost, the records never get a marker.
      */
     private CompletableFuture<Void> addPartitions(Collection<TopicPartition> partitions) {
-        List<TopicPartition> missing = partitions.stream().filter(partition -> !addedPartitions.contains(partition)).toList();
+        List<TopicPartition> missing = partitions.stream()
+                .filter(partition -> !addedPartitions.contains(partition))
+                .toList();
         if (missing.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -337,13 +371,15 @@ final class TransactionalProducer {
     }
 
     private Map<TopicPartition, PartitionWrite> encodeWrites(
-            List<? extends Iterable<ProducerRecord<byte[], byte[]>>> sources, Map<TopicPartition, PartitionWrite> earlierWrites) {
+            List<? extends Iterable<ProducerRecord<byte[], byte[]>>> sources,
+            Map<TopicPartition, PartitionWrite> earlierWrites) {
         Map<TopicPartition, PartitionWrite> writes = new LinkedHashMap<>();
         PackedRecords.concatenate(sources).groupByPartition().forEach((partition, spans) -> {
             transport.addTopic(partition.topic());
             PartitionWrite earlier = earlierWrites.get(partition);
             int firstSequence = earlier == null ? 0 : earlier.recordCount;
-            PartitionWrite write = new PartitionWrite(partition, transport.encodeBatches(spans, transaction, firstSequence));
+            PartitionWrite write =
+                    new PartitionWrite(partition, transport.encodeBatches(spans, transaction, firstSequence));
             if (earlier != null) {
                 write.inheritFirstOffset(earlier);
             }

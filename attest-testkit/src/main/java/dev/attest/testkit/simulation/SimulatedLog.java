@@ -1,10 +1,8 @@
 package dev.attest.testkit.simulation;
 
-import dev.attest.log.Futures;
-import dev.attest.log.Topics;
-import dev.attest.log.transaction.ProducerThrottle;
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
+import dev.attest.log.Futures;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -15,9 +13,11 @@ import dev.attest.log.OpenProducer;
 import dev.attest.log.ProducerRecords;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.SessionIds;
+import dev.attest.log.Topics;
 import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
+import dev.attest.log.transaction.ProducerThrottle;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -156,10 +156,12 @@ public final class SimulatedLog implements Log {
         return new ProducerThrottle(cluster.getScheduler()::getMonotonicMs);
     }
 
-    private CompletableFuture<TransactionWriter> createWriter(UUID producerId, ProducerThrottle throttle, int turnCount) {
+    private CompletableFuture<TransactionWriter> createWriter(
+            UUID producerId, ProducerThrottle throttle, int turnCount) {
         cluster.registerSession(SessionIds.getSessionId(producerId), applicationId);
         var loop = new SimulatedProducerLoop(cluster.getScheduler(), connection);
-        var transport = new SimulatedProducerTransport(cluster, cluster.getOffsetLog(applicationId), loop, cluster.getTransactionalId(producerId));
+        var transport = new SimulatedProducerTransport(
+                cluster, cluster.getOffsetLog(applicationId), loop, cluster.getTransactionalId(producerId));
         var writer = new SimulatedWriter(cluster, transport, throttle, turnCount, transactionalTopics);
         Runnable closeAction = writer::close;
         closeActions.add(closeAction);

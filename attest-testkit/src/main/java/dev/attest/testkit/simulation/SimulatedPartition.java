@@ -325,7 +325,8 @@ public final class SimulatedPartition {
         if (baseSequence + recordCount == getNextSequence(id)) {
             for (int index = entries.size() - 1; index >= 0; index--) {
                 BatchHeader header = entries.get(index).header();
-                if (header.baseSequence() == baseSequence && header.getTransactionId().equals(id)) {
+                if (header.baseSequence() == baseSequence
+                        && header.getTransactionId().equals(id)) {
                     return header.baseOffset();
                 }
             }

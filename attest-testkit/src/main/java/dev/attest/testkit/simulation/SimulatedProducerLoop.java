@@ -11,6 +11,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.jspecify.annotations.Nullable;
+
 /** The thread of one producer, as events of its process. */
 final class SimulatedProducerLoop implements EventLoop {
     private final Scheduler scheduler;
@@ -25,8 +26,8 @@ final class SimulatedProducerLoop implements EventLoop {
     }
 
     void setStopAction(Runnable stopAction) {
- this.stopAction = stopAction;
-}
+        this.stopAction = stopAction;
+    }
 
     @Override
     public void execute(Runnable action) {
@@ -75,24 +76,31 @@ final class SimulatedProducerLoop implements EventLoop {
     /** Sends one request. Gives its result, the error that {@code handler} throws, or a {@link DisconnectException}. */
     <T> CompletableFuture<T> sendRequest(Route route, Supplier<T> handler) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        var unused = connection.<Runnable>call(route, /* timeoutMs= */ 0, () -> {
-                    try {
-                        T response = handler.get();
-                        return () -> result.complete(response);
-                    } catch (LogException | ApiException error) {
-                        return () -> result.completeExceptionally(error);
-                    }
-                })
-                .whenComplete((response, failure) -> execute(failure == null
-                        ? response
-                        : () -> result.completeExceptionally(new DisconnectException("no response on " + route))));
+        var unused = connection
+                .<Runnable>call(
+                        route,
+                        /* timeoutMs= */ 0,
+                        () -> {
+                            try {
+                                T response = handler.get();
+                                return () -> result.complete(response);
+                            } catch (LogException | ApiException error) {
+                                return () -> result.completeExceptionally(error);
+                            }
+                        })
+                .whenComplete((response, failure) -> execute(
+                        failure == null
+                                ? response
+                                : () -> result.completeExceptionally(
+                                        new DisconnectException("no response on " + route))));
         return result;
     }
 
     /** Repeats a request while {@code handler} returns null or the response is lost, until the delivery timeout. */
     <T> CompletableFuture<T> call(Route route, SimulatedConnection.Handler<T> handler) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        var unused = connection.call(route, SimulatedLog.DELIVERY_TIMEOUT_MS, handler)
+        var unused = connection
+                .call(route, SimulatedLog.DELIVERY_TIMEOUT_MS, handler)
                 .whenComplete((response, failure) -> execute(() -> {
                     if (failure == null) {
                         result.complete(response);

@@ -29,6 +29,7 @@ import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+
 /**
  * The brokers' side of one producer's requests. Records are cut into batches at random, and each batch of a request has its own
  * delay and loss.
@@ -45,7 +46,8 @@ final class SimulatedProducerTransport implements ProducerTransport {
     private static final int MAX_REQUEST_BYTES = 64 << 10;
     private static final double SPLIT_PROBABILITY = 0.3;
 
-    private record Batch(TransactionId transaction, int baseSequence, List<ProducerRecord<byte[], byte[]>> records) implements EncodedBatch {
+    private record Batch(TransactionId transaction, int baseSequence, List<ProducerRecord<byte[], byte[]>> records)
+            implements EncodedBatch {
         @Override
         public int recordCount() {
             return records.size();
@@ -71,7 +73,8 @@ final class SimulatedProducerTransport implements ProducerTransport {
     /** Stands for the topic ID that each partition had at its first request. */
     private final Map<TopicPartition, SimulatedPartition> pinnedPartitions = new HashMap<>();
 
-    SimulatedProducerTransport(SimulatedCluster cluster, SimulatedOffsetLog offsetLog, SimulatedProducerLoop loop, TransactionalId id) {
+    SimulatedProducerTransport(
+            SimulatedCluster cluster, SimulatedOffsetLog offsetLog, SimulatedProducerLoop loop, TransactionalId id) {
         this.cluster = cluster;
         this.offsetLog = offsetLog;
         this.loop = loop;
@@ -128,13 +131,16 @@ final class SimulatedProducerTransport implements ProducerTransport {
     }
 
     @Override
-    public List<? extends EncodedBatch> encodeBatches(List<RecordSpan> spans, TransactionId transaction, int firstSequence) {
+    public List<? extends EncodedBatch> encodeBatches(
+            List<RecordSpan> spans, TransactionId transaction, int firstSequence) {
         List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
         spans.forEach(span -> span.decodeRecords(records));
         Scheduler scheduler = cluster.getScheduler();
         List<Batch> batches = new ArrayList<>();
         for (int start = 0; start < records.size(); ) {
-            int end = scheduler.drawChance(SPLIT_PROBABILITY) ? scheduler.getRandom().nextInt(start, records.size()) + 1 : records.size();
+            int end = scheduler.drawChance(SPLIT_PROBABILITY)
+                    ? scheduler.getRandom().nextInt(start, records.size()) + 1
+                    : records.size();
             batches.add(new Batch(transaction, firstSequence + start, records.subList(start, end)));
             start = end;
         }
@@ -154,7 +160,11 @@ final class SimulatedProducerTransport implements ProducerTransport {
         batches.forEach((name, batch) -> {
             var unused = loop.sendRequest(new Route(Route.Kind.PRODUCE, name), () -> appendBatch(name, (Batch) batch))
                     .whenComplete((offset, failure) -> {
-                        results.put(name, failure == null ? new BatchResult(offset, null) : new BatchResult(-1, (RuntimeException) failure));
+                        results.put(
+                                name,
+                                failure == null
+                                        ? new BatchResult(offset, null)
+                                        : new BatchResult(-1, (RuntimeException) failure));
                         if (results.size() == batches.size()) {
                             busyBrokerIds.remove(brokerId);
                             completeResponse(response, results);
@@ -239,7 +249,9 @@ final class SimulatedProducerTransport implements ProducerTransport {
 
     @Override
     public CompletableFuture<Long> fetchStableOffset(TopicPartition partition) {
-        return loop.sendRequest(new Route(Route.Kind.ADMIN, partition), () -> getLeader(partition).getLastStableOffset());
+        return loop.sendRequest(
+                new Route(Route.Kind.ADMIN, partition),
+                () -> getLeader(partition).getLastStableOffset());
     }
 
     @Override
@@ -307,7 +319,8 @@ final class SimulatedProducerTransport implements ProducerTransport {
 
         @Override
         public CompletableFuture<Integer> readLeaderEpoch() {
-            return loop.sendRequest(id.getRoute(), () -> (int) cluster.getTransactionLog().getElectionCount());
+            return loop.sendRequest(
+                    id.getRoute(), () -> (int) cluster.getTransactionLog().getElectionCount());
         }
     }
 }

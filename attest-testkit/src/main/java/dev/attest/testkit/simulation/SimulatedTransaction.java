@@ -96,7 +96,10 @@ public final class SimulatedTransaction {
 
     /** Returns the number of partitions in which the open transaction has records. */
     long countWrittenPartitions() {
-        return records.stream().map(record -> new TopicPartition(record.topic(), record.partition())).distinct().count();
+        return records.stream()
+                .map(record -> new TopicPartition(record.topic(), record.partition()))
+                .distinct()
+                .count();
     }
 
     int getPartitionCount() {

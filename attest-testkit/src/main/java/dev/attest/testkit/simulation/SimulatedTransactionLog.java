@@ -108,9 +108,9 @@ public final class SimulatedTransactionLog {
 
     @Nullable
     Predicate<TopicPartition> takeDelayedMarker(SimulatedTransaction transaction) {
-if (hasDelayedMarker == null || transaction.countWrittenPartitions() == 0) {
-return null;
-}
+        if (hasDelayedMarker == null || transaction.countWrittenPartitions() == 0) {
+            return null;
+        }
         Predicate<TopicPartition> taken = hasDelayedMarker;
         hasDelayedMarker = null;
         return taken;
@@ -128,10 +128,10 @@ return null;
     /** Returns the conflict for a commit request, after its two elections, or null. */
     @Nullable
     Conflict takeConflict(SimulatedTransaction transaction) {
-if (conflicts.isEmpty() || transaction.countWrittenPartitions() < 2) {
-return null;
-}
-electionCount += 2;
+        if (conflicts.isEmpty() || transaction.countWrittenPartitions() < 2) {
+            return null;
+        }
+        electionCount += 2;
         return conflicts.poll();
     }
 

@@ -10,11 +10,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+
 /** The production writer on simulated requests. It can also write as the releases before 0.3.0 did. */
 final class SimulatedWriter extends ProducerWriter {
     private final SimulatedCluster cluster;
 
-    SimulatedWriter(SimulatedCluster cluster, ProducerTransport transport, ProducerThrottle throttle, int turnCount, List<String> topics) {
+    SimulatedWriter(
+            SimulatedCluster cluster,
+            ProducerTransport transport,
+            ProducerThrottle throttle,
+            int turnCount,
+            List<String> topics) {
         super(transport, throttle, turnCount, topics);
         this.cluster = cluster;
     }
@@ -26,9 +32,14 @@ final class SimulatedWriter extends ProducerWriter {
             List<TaskOutputs> tasks,
             Map<TopicPartition, GapCheck.Start> gapStarts) {
         List<ProducerRecord<byte[], byte[]>> records = cluster.isOmittingChangelogHeaders()
-                ? changelogRecords.stream().map(record -> new ProducerRecord<>(record.topic(), record.partition(), record.key(), record.value())).toList()
+                ? changelogRecords.stream()
+                        .map(record ->
+                                new ProducerRecord<>(record.topic(), record.partition(), record.key(), record.value()))
+                        .toList()
                 : changelogRecords;
         // The releases without output indexes have no gap check either.
-        return cluster.isOmittingOutputIndexes() ? super.commit(outputs, records, List.of(), Map.of()) : super.commit(outputs, records, tasks, gapStarts);
+        return cluster.isOmittingOutputIndexes()
+                ? super.commit(outputs, records, List.of(), Map.of())
+                : super.commit(outputs, records, tasks, gapStarts);
     }
 }

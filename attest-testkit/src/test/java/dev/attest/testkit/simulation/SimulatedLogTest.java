@@ -60,7 +60,9 @@ class SimulatedLogTest {
     void timeoutAbortsTheTransactionOfADeadProcess() {
         startCluster(1);
         CompletableFuture<long[]> commit = startCommit();
-        assertThat(scheduler.runUntil(() -> cluster.getPartition(CHANGELOG).getOffsets().end() > 0, 1_000)).isTrue();
+        assertThat(scheduler.runUntil(
+                        () -> cluster.getPartition(CHANGELOG).getOffsets().end() > 0, 1_000))
+                .isTrue();
         log.getConnection().kill();
         scheduler.runFor(5_000);
         assertThat(cluster.getPartition(CHANGELOG).getLastStableOffset()).isZero();

@@ -1,8 +1,8 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.RecordSpan;
 import dev.attest.log.TransactionId;
 import dev.attest.log.transaction.EncodedBatch;
-import dev.attest.log.RecordSpan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,11 +28,11 @@ final class BatchEncoder {
     private static final int INITIAL_CAPACITY_BYTES = 4 << 10;
 
     record Batch(int baseSequence, int recordCount, MemoryRecords records) implements EncodedBatch {
-@Override
-public int sizeBytes() {
-return records.sizeInBytes();
-}
-}
+        @Override
+        public int sizeBytes() {
+            return records.sizeInBytes();
+        }
+    }
 
     private final Compression compression;
     private final Map<String, TopicCompressor> compressorsByTopic = new HashMap<>();

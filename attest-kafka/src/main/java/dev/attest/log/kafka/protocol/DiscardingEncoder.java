@@ -1,7 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
-import dev.attest.log.TransactionId;
 import dev.attest.log.PackedRecords;
+import dev.attest.log.TransactionId;
 import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
 

@@ -1,6 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
 import dev.attest.log.TransactionId;
+import dev.attest.log.fence.DurableState;
 import dev.attest.log.transaction.CoordinatorConnection;
 import dev.attest.log.transaction.ProducerThrottle;
 import java.util.List;
@@ -9,7 +10,6 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
-import dev.attest.log.fence.DurableState;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -31,7 +31,12 @@ final class KafkaCoordinatorConnection implements CoordinatorConnection {
     private final String transactionalId;
     private final int transactionTimeoutMs;
 
-    KafkaCoordinatorConnection(BrokerConnections connections, ProducerConnections requests, Node broker, ProducerThrottle throttle, ProducerConfig config) {
+    KafkaCoordinatorConnection(
+            BrokerConnections connections,
+            ProducerConnections requests,
+            Node broker,
+            ProducerThrottle throttle,
+            ProducerConfig config) {
         this.connections = connections;
         this.requests = requests;
         this.broker = broker;
@@ -71,13 +76,14 @@ final class KafkaCoordinatorConnection implements CoordinatorConnection {
                 .setProducerId(transaction.producerId())
                 .setProducerEpoch((short) transaction.producerEpoch())
                 .setCommitted(true);
-        return sendRequest(new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true)).thenApply(response -> {
-            var data = ((EndTxnResponse) response).data();
-            if (data.producerId() == RecordBatch.NO_PRODUCER_ID) {
-                throw new UnsupportedVersionException("the coordinator does not support transaction.version 2");
-            }
-            return new TransactionId(data.producerId(), data.producerEpoch());
-        });
+        return sendRequest(new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true))
+                .thenApply(response -> {
+                    var data = ((EndTxnResponse) response).data();
+                    if (data.producerId() == RecordBatch.NO_PRODUCER_ID) {
+                        throw new UnsupportedVersionException("the coordinator does not support transaction.version 2");
+                    }
+                    return new TransactionId(data.producerId(), data.producerEpoch());
+                });
     }
 
     @Override
@@ -88,7 +94,8 @@ final class KafkaCoordinatorConnection implements CoordinatorConnection {
     @Override
     public CompletableFuture<Integer> readLeaderEpoch() {
         return requests.call(this::selectConnection, ReplicationProbe.createEpochRequest())
-                .thenApply(response -> ReplicationProbe.readEpoch(response, transactionalId).orElseThrow(DurableState::createAclError));
+                .thenApply(response -> ReplicationProbe.readEpoch(response, transactionalId)
+                        .orElseThrow(DurableState::createAclError));
     }
 
     /** A byte quota does not apply to the coordinator's requests, but it mutes the connection that carries the batches. */

@@ -24,7 +24,6 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -35,6 +34,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /** A producer's requests in the Kafka protocol. Batches and transactions have their own connections, and reads use those of the log. */
 public final class KafkaProducerTransport implements ProducerTransport {
@@ -43,9 +43,15 @@ public final class KafkaProducerTransport implements ProducerTransport {
      *
      * @param batchLimits returns the {@code max.message.bytes} of a topic
      */
-    public record Context(RequestLoop requests, BatchSource batches, ReceiptSink receipts, ToIntFunction<String> batchLimits, BooleanSupplier canSkipMarkers) {}
+    public record Context(
+            RequestLoop requests,
+            BatchSource batches,
+            ReceiptSink receipts,
+            ToIntFunction<String> batchLimits,
+            BooleanSupplier canSkipMarkers) {}
 
-    private record Client(ProducerConfig config, BatchEncoder encoder, BrokerConnections connections, ProducerConnections requests) {}
+    private record Client(
+            ProducerConfig config, BatchEncoder encoder, BrokerConnections connections, ProducerConnections requests) {}
 
     /** The first version that names topics by ID. From version 12, the leader adds the partition to the transaction. */
     private static final short MIN_PRODUCE_VERSION = 13;
@@ -65,7 +71,8 @@ public final class KafkaProducerTransport implements ProducerTransport {
 
     private @Nullable Client client;
 
-    public KafkaProducerTransport(ProducerLoop loop, Supplier<Map<String, Object>> settings, ProducerThrottle throttle, Context context) {
+    public KafkaProducerTransport(
+            ProducerLoop loop, Supplier<Map<String, Object>> settings, ProducerThrottle throttle, Context context) {
         this.loop = loop;
         this.settings = settings;
         this.throttle = throttle;
@@ -83,7 +90,8 @@ public final class KafkaProducerTransport implements ProducerTransport {
         complete.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
         complete.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
         ProducerConfig config = new ProducerConfig(complete);
-        BatchEncoder encoder = new BatchEncoder(Compression.of(config.getString(ProducerConfig.COMPRESSION_TYPE_CONFIG)).build());
+        BatchEncoder encoder = new BatchEncoder(Compression.of(config.getString(ProducerConfig.COMPRESSION_TYPE_CONFIG))
+                .build());
         BrokerConnections connections = new BrokerConnections(config);
         loop.setConnections(connections);
         client = new Client(config, encoder, connections, new ProducerConnections(loop, connections));
@@ -135,7 +143,8 @@ public final class KafkaProducerTransport implements ProducerTransport {
     }
 
     @Override
-    public List<? extends EncodedBatch> encodeBatches(List<RecordSpan> spans, TransactionId transaction, int firstSequence) {
+    public List<? extends EncodedBatch> encodeBatches(
+            List<RecordSpan> spans, TransactionId transaction, int firstSequence) {
         int maxBatchBytes = Math.min(
                 getClient().config().getInt(ProducerConfig.BATCH_SIZE_CONFIG),
                 context.batchLimits().applyAsInt(spans.get(0).getPartition().topic()));
@@ -158,11 +167,17 @@ public final class KafkaProducerTransport implements ProducerTransport {
                 topic = new TopicProduceData().setName(partition.topic()).setTopicId(topicId);
                 request.topicData().add(topic);
             }
-            topic.partitionData().add(new PartitionProduceData().setIndex(partition.partition()).setRecords(((BatchEncoder.Batch) batch).records()));
+            topic.partitionData()
+                    .add(new PartitionProduceData()
+                            .setIndex(partition.partition())
+                            .setRecords(((BatchEncoder.Batch) batch).records()));
             partitions.put(new TopicIndex(topicId, partition.partition()), partition);
         });
-        return getClient().requests()
-                .sendRequest(leader, new ProduceRequest.Builder(MIN_PRODUCE_VERSION, ApiKeys.PRODUCE.latestVersion(), request))
+        return getClient()
+                .requests()
+                .sendRequest(
+                        leader,
+                        new ProduceRequest.Builder(MIN_PRODUCE_VERSION, ApiKeys.PRODUCE.latestVersion(), request))
                 .thenApply(response -> readResults((ProduceResponse) response, partitions));
     }
 
@@ -170,11 +185,17 @@ public final class KafkaProducerTransport implements ProducerTransport {
         Map<TopicPartition, BatchResult> results = new HashMap<>();
         for (var topic : response.data().responses()) {
             for (var result : topic.partitionResponses()) {
-                TopicPartition partition = Objects.requireNonNull(partitions.get(new TopicIndex(topic.topicId(), result.index())));
+                TopicPartition partition =
+                        Objects.requireNonNull(partitions.get(new TopicIndex(topic.topicId(), result.index())));
                 Errors error = Errors.forCode(result.errorCode());
-                results.put(partition, new BatchResult(result.baseOffset(), error == Errors.NONE
-                        ? null
-                        : error.exception(error + " for " + partition + ": " + Objects.requireNonNullElse(result.errorMessage(), error.message()))));
+                results.put(
+                        partition,
+                        new BatchResult(
+                                result.baseOffset(),
+                                error == Errors.NONE
+                                        ? null
+                                        : error.exception(error + " for " + partition + ": "
+                                                + Objects.requireNonNullElse(result.errorMessage(), error.message()))));
             }
         }
         return new ProduceResult(results, response.throttleTimeMs());
@@ -183,8 +204,15 @@ public final class KafkaProducerTransport implements ProducerTransport {
     @Override
     public CompletableFuture<CoordinatorConnection> findCoordinator() {
         ProducerConnections requests = getClient().requests();
-        return requests.call(getConnections()::findIdleBroker, CoordinatorRoute.createRequest(CoordinatorType.TRANSACTION, getTransactionalId()))
-                .thenApply(response -> new KafkaCoordinatorConnection(getConnections(), requests, CoordinatorRoute.readCoordinator(response), throttle, getClient().config()));
+        return requests.call(
+                        getConnections()::findIdleBroker,
+                        CoordinatorRoute.createRequest(CoordinatorType.TRANSACTION, getTransactionalId()))
+                .thenApply(response -> new KafkaCoordinatorConnection(
+                        getConnections(),
+                        requests,
+                        CoordinatorRoute.readCoordinator(response),
+                        throttle,
+                        getClient().config()));
     }
 
     @Override

@@ -5,9 +5,9 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.DisconnectException;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Single requests on the connections of a {@link ProducerLoop}. Each fails with a {@link DisconnectException} if it gets no response. */
 final class ProducerConnections {
@@ -52,7 +52,9 @@ final class ProducerConnections {
             return createFailure(broker);
         }
         return loop.pollNetwork(CONNECT_POLL_INTERVAL_MS)
-                .thenCompose(unused -> broker != null && connections.hasFailed(broker) ? createFailure(broker) : waitForConnection(source, deadlineMs));
+                .thenCompose(unused -> broker != null && connections.hasFailed(broker)
+                        ? createFailure(broker)
+                        : waitForConnection(source, deadlineMs));
     }
 
     private CompletableFuture<Node> createFailure(@Nullable Node broker) {
@@ -60,6 +62,8 @@ final class ProducerConnections {
     }
 
     private CompletableFuture<AbstractResponse> waitForResponse(CompletableFuture<AbstractResponse> response) {
-        return response.isDone() ? response : loop.pollNetwork(RESPONSE_POLL_INTERVAL_MS).thenCompose(unused -> waitForResponse(response));
+        return response.isDone()
+                ? response
+                : loop.pollNetwork(RESPONSE_POLL_INTERVAL_MS).thenCompose(unused -> waitForResponse(response));
     }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /** The thread of one producer. It uses the network only while a {@link #pollNetwork} is pending, and otherwise sleeps. */
 public final class ProducerLoop implements EventLoop, Runnable {
     private static final long NEVER = Long.MAX_VALUE / 2;
@@ -18,7 +19,8 @@ public final class ProducerLoop implements EventLoop, Runnable {
     private record Timer(long deadlineNanos, CompletableFuture<Boolean> result) {}
 
     private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
-    private final Queue<Timer> timers = new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos()));
+    private final Queue<Timer> timers =
+            new PriorityQueue<>((first, second) -> Long.signum(first.deadlineNanos() - second.deadlineNanos()));
     private final ThreadSupervisor supervisor;
     private final Runnable onStop;
     private @Nullable BrokerConnections connections;

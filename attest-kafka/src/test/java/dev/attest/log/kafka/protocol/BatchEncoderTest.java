@@ -1,9 +1,9 @@
 package dev.attest.log.kafka.protocol;
 
-import dev.attest.log.TransactionId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.log.PackedRecords;
+import dev.attest.log.TransactionId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -53,8 +53,7 @@ class BatchEncoderTest {
         packed.addRecord(PARTITION.topic(), PARTITION.partition(), timestampMs, null, new byte[1], new Header[0]);
 
         List<BatchEncoder.Batch> batches = new BatchEncoder(Compression.NONE)
-                .encodeBatches(
-                        packed.groupByPartition().get(PARTITION), new TransactionId(7, 3), MAX_BATCH_BYTES);
+                .encodeBatches(packed.groupByPartition().get(PARTITION), new TransactionId(7, 3), MAX_BATCH_BYTES);
 
         assertThat(batches.get(0).records().records())
                 .extracting(record -> record.timestamp())
