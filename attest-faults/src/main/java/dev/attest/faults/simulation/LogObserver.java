@@ -76,6 +76,12 @@ final class LogObserver implements SimulatedCluster.Listener {
         }
     }
 
+    private void checkFormat(ConsumerRecord<byte[], byte[]> record, @Nullable String level3Refusal) {
+        if (level3Refusal != null && !featureLevel.isAtLeast(FeatureLevel.LEVEL_4)) {
+            environment.recorder().recordViolation("FormatsFollowFeatureLevel", "at feature level 3 and offset " + record.offset() + " of " + record.topic() + ", " + level3Refusal, null);
+        }
+    }
+
     private void recordControl(ConsumerRecord<byte[], byte[]> record) {
         ControlRecord value = record.value() == null ? null : ControlCodec.decodeValue(record.value());
         if (value instanceof ControlRecord.Level level && !featureLevel.isAtLeast(level.level())) {
@@ -88,6 +94,9 @@ final class LogObserver implements SimulatedCluster.Listener {
                                     : "feature level raised before any commit",
                             "");
         }
+        if (value != null) {
+ checkFormat(record, Level3Formats.checkControlRecord(record.value()));
+}
         if (value instanceof ControlRecord.Claim claim) {
             history.addSession(claim.sessionId(), claim.worker());
         }
@@ -107,6 +116,7 @@ final class LogObserver implements SimulatedCluster.Listener {
             if (record.topic().equals(environment.getTopics().getChangelog())) {
                 CommitRecordDecoder.Decoded decoded = decoder.addPart(record);
                 if (decoded != null) {
+checkFormat(record, Level3Formats.checkCommit(decoded.record().getHeader()));
                     CommitPoint commit = new CommitPoint(decoded.record().getHeader(), decoded.offset());
                     if (history.addRepeatedCommit(record.partition(), commit)) {
                         repeatedPartitions.add(record.partition());
