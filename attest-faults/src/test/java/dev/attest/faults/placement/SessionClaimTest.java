@@ -1,5 +1,6 @@
 package dev.attest.faults.placement;
 
+import dev.attest.log.BatchHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -59,9 +60,9 @@ class SessionClaimTest {
 
     @RepeatedTest(SEED_COUNT)
     void openTransactionDoesNotHideTheSuccessorsBarrier() {
-        log.getConnection().setRoutesDown(route -> route.kind() == Route.Kind.TRANSACTION_COORDINATOR);
         startCommit();
         runUntil(() -> changelog.getOffsets().end() > 0);
+        log.getConnection().setRoutesDown(route -> route.kind() == Route.Kind.TRANSACTION_COORDINATOR);
         session.end("the test ends it");
         log.getConnection().setRoutesDown(route -> false);
         runUntil(claim::release);
@@ -75,15 +76,23 @@ class SessionClaimTest {
     void writeThatArrivesAfterTheSuccessorsBarrierIsRefused() {
         // Only the write gets this latency, which is drawn when it is sent. Most seeds draw more than the release
         // takes.
-        log.getConnection().setMaxLatencyMs(Integer.MAX_VALUE);
+        AtomicBoolean isWriteSent = new AtomicBoolean();
+        log.getConnection().setRoutesDown(route -> {
+            if (route.equals(new Route(Route.Kind.PRODUCE, CHANGELOG)) && !isWriteSent.getAndSet(true)) {
+                log.getConnection().setMaxLatencyMs(Integer.MAX_VALUE);
+            }
+            return false;
+        });
         startCommit();
+        runUntil(isWriteSent::get);
         log.getConnection().setMaxLatencyMs(0);
         session.end("the test ends it");
         runUntil(claim::release);
 
         long barrierOffset = cluster.append(createRecord());
         scheduler.runFor(Integer.MAX_VALUE);
-        assertThat(changelog.getOffsets().end()).isEqualTo(barrierOffset + 1);
+        // The abort's marker can follow the barrier.
+        assertThat(changelog.listBatchHeaders(barrierOffset + 1)).allMatch(BatchHeader::isMarker);
         assertThat(changelog.getLastStableOffset()).isGreaterThan(barrierOffset);
     }
 

@@ -21,6 +21,8 @@ class SlowReseedTest extends RecoveryTestBase {
     private void requireReseed(long transactionTimeoutMs, long durationMs) {
         deleteChangelogRecords();
         environment.cluster().setTransactionTimeoutMs(transactionTimeoutMs);
+        // The test holds the transaction open by delaying one request.
+        environment.cluster().setDeliveryTimeoutMs(2 * durationMs);
         long endMs = scheduler.getMonotonicMs() + durationMs;
         delayNextCommit(durationMs);
 

@@ -144,9 +144,10 @@ class TornTransactionTest extends LoadedFleetTestBase {
 
         assertThat(getOutput().getLastStableOffset()).as("stable offset").isEqualTo(stableOffset);
         abortTransaction.run();
-        assertThat(listResults(0))
-                .last()
-                .isEqualTo(listInputs(0).get(listInputs(0).size() - 1));
+        runFor(MARKER_REPAIR_DURATION_MS);
+        assertThat(fleet.listProcesses().get(0).getStatus().report().copies())
+                .hasSize(count)
+                .allSatisfy(copy -> assertThat(copy.verdict().reason()).contains("has lost committed results"));
     }
 
     @Test

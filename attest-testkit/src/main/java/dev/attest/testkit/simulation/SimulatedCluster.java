@@ -86,6 +86,7 @@ public final class SimulatedCluster {
     private IntToLongFunction brokerClocks;
     private long transactionTimeoutMs = 10_000;
     private final Map<UUID, Long> sessionTimeoutsMs = new HashMap<>();
+    private long deliveryTimeoutMs = SimulatedLog.DELIVERY_TIMEOUT_MS;
     private long maxMarkerDelayMs = 5;
     private double throttleProbability;
     private boolean isRequiringMarkerWait;
@@ -392,6 +393,15 @@ public final class SimulatedCluster {
     /** Gives the producers of one session their own transaction timeout. */
     public void setTransactionTimeoutMs(UUID sessionId, long timeoutMs) {
         sessionTimeoutsMs.put(sessionId, timeoutMs);
+    }
+
+    /** Sets the limit for each wait of a transaction, in the writers that are opened afterwards. */
+    public void setDeliveryTimeoutMs(long deliveryTimeoutMs) {
+        this.deliveryTimeoutMs = deliveryTimeoutMs;
+    }
+
+    long getDeliveryTimeoutMs() {
+        return deliveryTimeoutMs;
     }
 
     /** Sets the longest time from a transaction's decision to its marker on an available partition. */

@@ -91,7 +91,7 @@ final class SimulatedProducerTransport implements ProducerTransport {
     public ProducerSettings open() {
         return new ProducerSettings(
                 id.getProducerId().toString(),
-                SimulatedLog.DELIVERY_TIMEOUT_MS,
+                cluster.getDeliveryTimeoutMs(),
                 cluster.getTransactionTimeoutMs(SessionIds.getSessionId(id.getProducerId())),
                 SimulatedLog.DELIVERY_TIMEOUT_MS,
                 RETRY_BACKOFF_MS,
