@@ -26,8 +26,27 @@ topic of another application delays that start, unless `topics.shared.with` name
 
 **Tests.** `FirstStartAdmissionTest`, `FirstStartIT`, and `SecuredBrokerIT` for a control topic without the ACL Read.
 
-## Still open
+## Jobs without a result format, and takeovers
 
-The output is not searched for a job whose results do not name their input records, nor with `--start-from-group`, where it has
-the old system's results. Such a start repeats results if the other application is invisible to its Kafka user, or if its own
-topics, group and state flag are all gone. The samples can miss a few results among many records of other producers.
+The first version searched only the output of a payments job that starts at the oldest payment.
+
+| Case | Option | Outcome |
+| --- | --- | --- |
+| Results do not name their input | A header on the results | Changes what users' readers get, costs bytes, and old results lack it |
+| | Compare keys and timestamps with the input | A job can change both, and busy topics match by chance |
+| | Ask the coordinators for the producer's name | It expires together with the state flag, so it is missing exactly when it is needed |
+| | **Refuse after any committed transaction, if an input has records** | Chosen. A job that shares its output with another transactional producer declares that once |
+| `--start-from-group` | **Count only committed results at or after the group's offsets** | Chosen. An exactly-once predecessor has none, and the plain records of an at-least-once one are ignored. While the old group has members, its offsets move, and nothing counts |
+
+## What remains
+
+Each case needs the loss of the changelog, the control topic, the consumer group, the state flag and the first worker's disk, or a
+wrong ID whose Kafka user cannot read the right application's control topic.
+
+| History A: a start must be refused | History B: it must run | Why nothing separates them |
+| --- | --- | --- |
+| The application ran, and retention or compaction removed all its results | It is new, and its output has only expired records of others | Every topic is byte for byte the same. Any recorded evidence is among the lost state. Refusing each input that has records would refuse almost every first start, and the override would become routine |
+| A job with a `HELD` input took over from another system, and added results | It is about to take over, and the output has only the old system's transactions | Both systems write the same format, which attest cannot parse, and the start offsets are known only to the job's own code, after the start. Every healthy handover has this evidence, so a refusal would always be overridden |
+| A few results lie between the samples, among many records of other producers | The output has only those producers' records | Only a read of the whole output does, which can be terabytes before the first result. Any transactional record refuses a job without a format, so this needs plain records there |
+
+**Tests.** `FirstStartAdmissionTest`, `LostTopicsTest`, and the mutations `first-start-*`.

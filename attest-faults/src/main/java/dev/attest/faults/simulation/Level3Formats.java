@@ -1,9 +1,9 @@
 package dev.attest.faults.simulation;
 
-import org.jspecify.annotations.Nullable;
 import dev.attest.control.WireReader;
 import dev.attest.store.CommitHeader;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What 0.3.0 reads, and so all that may be written at feature level 3. Each method returns why it refuses a record, or null. */
 final class Level3Formats {
@@ -25,6 +25,8 @@ final class Level3Formats {
             return "a control record has format version " + value[0];
         }
         int type = new WireReader("control record", value, MAX_CONTROL_VERSION).readCount();
-        return type >= FIRST_OPTIONAL_TYPE || REQUIRED_TYPES.contains(type) ? null : "a control record has type " + type;
+        return type >= FIRST_OPTIONAL_TYPE || REQUIRED_TYPES.contains(type)
+                ? null
+                : "a control record has type " + type;
     }
 }

@@ -78,7 +78,13 @@ final class LogObserver implements SimulatedCluster.Listener {
 
     private void checkFormat(ConsumerRecord<byte[], byte[]> record, @Nullable String level3Refusal) {
         if (level3Refusal != null && !featureLevel.isAtLeast(FeatureLevel.LEVEL_4)) {
-            environment.recorder().recordViolation("FormatsFollowFeatureLevel", "at feature level 3 and offset " + record.offset() + " of " + record.topic() + ", " + level3Refusal, null);
+            environment
+                    .recorder()
+                    .recordViolation(
+                            "FormatsFollowFeatureLevel",
+                            "at feature level 3 and offset " + record.offset() + " of " + record.topic() + ", "
+                                    + level3Refusal,
+                            null);
         }
     }
 
@@ -95,8 +101,8 @@ final class LogObserver implements SimulatedCluster.Listener {
                             "");
         }
         if (value != null) {
- checkFormat(record, Level3Formats.checkControlRecord(record.value()));
-}
+            checkFormat(record, Level3Formats.checkControlRecord(record.value()));
+        }
         if (value instanceof ControlRecord.Claim claim) {
             history.addSession(claim.sessionId(), claim.worker());
         }
@@ -116,7 +122,8 @@ final class LogObserver implements SimulatedCluster.Listener {
             if (record.topic().equals(environment.getTopics().getChangelog())) {
                 CommitRecordDecoder.Decoded decoded = decoder.addPart(record);
                 if (decoded != null) {
-checkFormat(record, Level3Formats.checkCommit(decoded.record().getHeader()));
+                    checkFormat(
+                            record, Level3Formats.checkCommit(decoded.record().getHeader()));
                     CommitPoint commit = new CommitPoint(decoded.record().getHeader(), decoded.offset());
                     if (history.addRepeatedCommit(record.partition(), commit)) {
                         repeatedPartitions.add(record.partition());

@@ -1,6 +1,5 @@
 package dev.attest.faults.placement;
 
-import dev.attest.log.BatchHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -10,6 +9,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.WorkerId;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
 import dev.attest.protocol.Fencer;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlState;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Cursor;
@@ -89,12 +88,11 @@ class LostTopicsTest extends LoadedFleetTestBase {
 
     /** These workers have no {@link dev.attest.control.ResultFormat}, unlike those of {@code attest payments}. */
     @Test
-    @KnownBug("results after the expiration of the state flag")
     void workerWithAnEmptyDiskRepeatsNoResultAfterTheStateFlagHasExpired() {
         environment.cluster().getGroupOffsets().clear();
-        environment.cluster().setStateFlag(false);
+        environment.cluster().expireTransactionalIds();
 
-        startWorker(fleet.machines().get(2));
+        assertThatThrownBy(() -> startWorker(fleet.machines().get(2))).hasMessageContaining("could repeat results");
 
         assertThat(countResults())
                 .as("results after the expiration of the state flag")
