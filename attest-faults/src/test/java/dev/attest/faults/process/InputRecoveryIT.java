@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -80,6 +81,39 @@ class InputRecoveryIT {
             job.sendEvents(500);
             job.resendAndCheck();
             assertThat(worker.readLog()).contains("restarts itself");
+        }
+    }
+
+    @Test
+    void applyWritesLostResultsAgainAndNeedsAHashForExpiredInput() throws IOException {
+        try (LocalCluster cluster = startCluster("only");
+                PaymentsJob job = createJob(cluster)) {
+            ChildProcess worker = job.startWorker();
+            job.sendEvents(100);
+            job.checkResults();
+            loseTail(cluster, job.getOutputTopic(), () -> {
+                job.sendEvents(100);
+                job.checkResults();
+                worker.stop();
+            });
+
+            assertThat(job.runCommand("recover").requireExitCode(1)).contains("has lost committed results");
+            job.runCommand("recover", "apply").requireExitCode(0);
+            worker.start();
+            waitForResults(cluster, job, LongStream.range(0, 200));
+
+            worker.stop();
+            job.sendEvents(100);
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .deleteRecords(
+                            Map.of(new TopicPartition(job.getInputTopic(), 0), RecordsToDelete.beforeOffset(250)))
+                    .all());
+            String plan = job.runCommand("recover", "apply").requireExitCode(1);
+            assertThat(plan).contains("missing results for offsets 200 to 249");
+            job.runCommand("recover", "apply", plan.replaceAll("(?s).*--accept (\\w+).*", "--accept=$1"))
+                    .requireExitCode(0);
+            worker.start();
+            waitForResults(cluster, job, LongStream.concat(LongStream.range(0, 200), LongStream.range(250, 300)));
         }
     }
 
