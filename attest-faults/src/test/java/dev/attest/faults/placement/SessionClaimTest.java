@@ -92,7 +92,8 @@ class SessionClaimTest {
         long barrierOffset = cluster.append(createRecord());
         scheduler.runFor(Integer.MAX_VALUE);
         // The abort's marker can follow the barrier.
-        assertThat(changelog.listBatchHeaders(barrierOffset + 1)).allMatch(BatchHeader::isMarker);
+        assertThat(changelog.listBatchHeaders(barrierOffset + 1))
+                .allMatch(batch -> batch.kind() == BatchHeader.Kind.ABORT);
         assertThat(changelog.getLastStableOffset()).isGreaterThan(barrierOffset);
     }
 

@@ -54,7 +54,11 @@ public class ProducerWriter implements TransactionWriter {
     /** The results of the running call and of the later ones. */
     private final ArrayDeque<CompletableFuture<?>> calls = new ArrayDeque<>();
 
-    private @Nullable CompletableFuture<Boolean> timer;
+    private CompletableFuture<Boolean> timer = CompletableFuture.completedFuture(false);
+
+    /** The calls so far that have used a transaction. */
+    private long useCount;
+
     private Map<TopicPartition, WrittenRange> previousOffsets = Map.of();
     private boolean hasConfirmedMarkers;
     private long previousEndNanos;
@@ -276,10 +280,8 @@ public class ProducerWriter implements TransactionWriter {
 
     /** Precedes every request of a transaction. */
     private CompletableFuture<?> waitForPreviousTransaction() {
-        if (timer != null) {
-            timer.complete(false);
-            timer = null;
-        }
+        useCount++;
+        timer.complete(false);
         if (hasConfirmedMarkers || !transport.canSkipMarkers()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -297,11 +299,11 @@ public class ProducerWriter implements TransactionWriter {
 
     /** Submits {@code call} after {@code delayMs}. A call that precedes it and uses the transaction cancels it. */
     private void startTimer(long delayMs, Supplier<CompletableFuture<?>> call) {
-        CompletableFuture<Boolean> started = loop.startTimer(delayMs);
-        timer = started;
-        started.thenAccept(isDue -> {
+        long useCountAtStart = useCount;
+        timer = loop.startTimer(delayMs);
+        timer.thenAccept(isDue -> {
             if (isDue) {
-                submit(() -> started.equals(timer)
+                submit(() -> useCount == useCountAtStart
                         ? call.get().thenRun(() -> {})
                         : CompletableFuture.<Void>completedFuture(null));
             }
@@ -320,7 +322,7 @@ public class ProducerWriter implements TransactionWriter {
             previous.thenCompose(unused -> isClosed ? CompletableFuture.<T>failedFuture(getCloseCause()) : call.get())
                     .whenComplete((value, error) -> {
                         if (error == null) {
-                            calls.remove(result);
+                            calls.removeFirst();
                             result.complete(value);
                         } else if (!isClosed) {
                             failure = Futures.unwrapCause(error);
