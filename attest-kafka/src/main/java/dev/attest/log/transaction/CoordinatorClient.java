@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of one transactional ID to its coordinator, repeated until they have a definite answer. */
 final class CoordinatorClient {
-    private static final Supplier<CompletableFuture<?>> NO_CHECK = () -> CompletableFuture.completedFuture(null);
-
     private final ProducerTransport transport;
     private final EventLoop loop;
     private final ProducerSettings settings;
@@ -60,7 +58,7 @@ final class CoordinatorClient {
         return sendDurably(
                 "AddPartitionsToTxn",
                 target -> target.addPartitions(transaction, partitions).thenApply(unused -> true),
-                NO_CHECK);
+                () -> CompletableFuture.completedFuture(null));
     }
 
     /**
