@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -230,7 +231,7 @@ class RestoreSuccessionIT {
     }
 
     @Test
-    void abandonedApplicationWithADeletedOutputIsNoSuccessor() {
+    void abandonedApplicationWithADeletedOutputIsNoSuccessor() throws IOException {
         try (var current = createApplication("current", "current");
                 var abandoned = createApplication("current.abandoned", "current")) {
             current.sendPayment(0, "m", "a", 100);
@@ -245,7 +246,9 @@ class RestoreSuccessionIT {
             ClusterAdmin.getResult(
                     cluster.getAdmin().deleteTopics(List.of("current-output")).all());
             ClusterAdmin.createTopic(cluster.getAdmin(), "current-output", 1, Map.of());
-            current.startWorker();
+            Path sharing =
+                    Files.writeString(directory.resolve("sharing.properties"), "topics.shared.with=current.abandoned");
+            current.startWorker("--config=" + sharing);
             assertThat(current.readResults(2)).hasSize(2);
             current.stopWorker();
 
