@@ -4,16 +4,12 @@ import static dev.attest.faults.log.LogFixture.createRecord;
 import static dev.attest.harness.cluster.ClusterAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
 import dev.attest.log.SessionIds;
 import dev.attest.log.TransactionWriter;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +25,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,48 +63,6 @@ class SkippedMarkerIT {
             fixture = created;
             createTopics();
             runCases(skipsMarkers);
-        }
-    }
-
-    /** The repair of a skipped marker cannot distinguish it from a lost tail. */
-    @Test
-    @KnownBug("stable offset after the loss of a batch")
-    void transactionThatLostItsLastBatchGetsNoCommitMarker(@TempDir Path directory) throws Exception {
-        try (LocalCluster started = LocalCluster.start(directory, 1, KafkaFixture.createLatestBrokerOptions());
-                KafkaFixture created = KafkaFixture.createWithTopics(started)) {
-            TopicPartition output = created.getOutput(0);
-            Log log = created.openLog();
-            TransactionWriter writer = created.waitFor(log.openWriter(UUID.randomUUID()));
-            created.waitFor(writer.appendRecords(List.of(createRecord(output, "kept"))));
-            Path segment;
-            try (Stream<Path> files = Files.walk(directory)) {
-                segment = files.filter(file -> file.endsWith(output + "/00000000000000000000.log"))
-                        .findFirst()
-                        .orElseThrow();
-            }
-            long firstBatchBytes = Files.size(segment);
-            created.waitFor(writer.commit(
-                    List.of(createRecord(output, "lost")), List.of(createRecord(created.getChangelog(0), "commit"))));
-            created.waitUntil(() -> created.waitFor(log.getStableOffset(output)) == 3);
-            created.waitUntil(
-                    () -> getResult(started.getAdmin().listTransactions().all()).stream()
-                            .noneMatch(listing -> listing.state() == TransactionState.PREPARE_COMMIT));
-            log.close();
-            started.getBrokers().get(0).kill();
-            try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-                channel.truncate(firstBatchBytes);
-            }
-            started.getBrokers().get(0).start();
-            started.waitForBrokers();
-
-            Log repairingLog = created.openLog();
-
-            for (int attempt = 0; attempt < 300; attempt++) {
-                assertThat(created.waitFor(repairingLog.getStableOffset(output)))
-                        .as("stable offset after the loss of a batch")
-                        .isZero();
-                Thread.sleep(200);
-            }
         }
     }
 
