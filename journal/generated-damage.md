@@ -42,4 +42,4 @@ New on 0.3.0: a changelog that is truncated to offset 0 repeats every result; a 
 
 ## A coordinator that stays in PrepareCommit
 
-If `__transaction_state` loses its tail after a prepared commit, the next coordinator repeats the markers. A partition that has a later epoch refuses them, and Kafka's source then cancels the remaining markers without completing the transaction. A fence of that ID never ends. This was not tried on real brokers. Such runs count as excluded, provided that running workers report the stall.
+If `__transaction_state` loses its tail after a prepared commit, the next coordinator repeats the markers. A partition that has a later epoch refuses them, and Kafka's source then cancels the remaining markers without completing the transaction. A fence of that ID never ends. Such runs were excluded until the fence [recognized that state](stuck-transaction.md).

@@ -7,6 +7,7 @@
  * - An election can lose any part of the unreplicated tail. Clients notice an election, because their
  *   next request fails or goes to another broker, except for MAX_UNNOTICED_ELECTIONS of them.
  * - Markers are left out: a prepared state can be completed at any time.
+ * - No replicated record is lost, so a fence must never take a prepared commit for a stuck one.
  */
 #ifndef MAX_ELECTIONS
 #define MAX_ELECTIONS 4
@@ -27,6 +28,7 @@
 byte log_state[LOG_SIZE], log_epoch[LOG_SIZE];
 byte last_index, replicated_index, memory_index;
 byte election_count, noticed_count;
+byte record_epoch;  /* That of the session's latest records in a partition. */
 bool has_fence_completed;
 
 #define STATE log_state[memory_index]
@@ -58,7 +60,7 @@ describe:
   atomic {
     broker = noticed_count; epoch = 0; write_election = 0;
     if
-    :: STATE == PREPARE_COMMIT -> goto describe
+    :: STATE == PREPARE_COMMIT -> epoch = EPOCH; goto check_stuck
     :: IS_ABORTED(STATE) -> goto probe
     :: else -> epoch = EPOCH
     fi
@@ -97,6 +99,21 @@ probe:
     :: else -> goto describe
     fi
   }
+  goto done;
+check_stuck:
+#ifndef STUCK_WITHOUT_LATER_RECORDS
+  atomic { if :: record_epoch >= epoch :: else -> goto describe fi }
+#endif
+  atomic { replicate_log() }
+  atomic {
+    if
+#ifdef STUCK_WITHOUT_SECOND_DESCRIPTION
+    :: IS_SAME_BROKER -> complete_fence()
+#endif
+    :: IS_SAME_BROKER && STATE == PREPARE_COMMIT && EPOCH == epoch -> complete_fence()
+    :: else -> goto describe
+    fi
+  }
 done:
   skip
 }
@@ -107,7 +124,7 @@ begin:
   atomic {
     IS_IDLE && EPOCH == epoch && epoch < MAX_EPOCH && STATE != PREPARE_COMMIT && STATE != PREPARE_ABORT ->
     assert(STATE != COMPLETE_ABORT);  /* An abort is final. */
-    append_state(ONGOING, epoch); replicate_log()
+    append_state(ONGOING, epoch); replicate_log(); record_epoch = epoch
   }
 commit:
   atomic {

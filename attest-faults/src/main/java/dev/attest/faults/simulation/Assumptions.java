@@ -65,13 +65,4 @@ final class Assumptions {
     String findFalseSafetyAssumption() {
         return hasStartedAsNew ? "Kafka and the first disk show a new application" : null;
     }
-
-    /** Like {@link #findFalseSafetyAssumption}, for progress. The workers must report the stall. */
-    @Nullable
-    String findFalseProgressAssumption() {
-        boolean isReported = fleet.hasStall(Stall.Cause.FENCE_PENDING) || fleet.hasStall(Stall.Cause.SUSPENDED);
-        return cluster.hasStuckCommit() && (isReported || fleet.listProcesses().isEmpty())
-                ? "a transaction coordinator never completes a commit"
-                : null;
-    }
 }

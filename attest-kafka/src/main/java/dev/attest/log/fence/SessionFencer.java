@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class SessionFencer {
     private static final long MAX_POLL_INTERVAL_MS = 50;
 
+/** A healthy commit completes much earlier, so it costs no lookup in its partitions. */
+private static final long STUCK_CHECK_INTERVAL_MS = 1_000;
+
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final TransactionCoordinator coordinator;
     private final Function<Description, CompletableFuture<Boolean>> commitMarkerSearch;
@@ -32,6 +35,7 @@ public final class SessionFencer {
     private final long startMs;
     private volatile @Nullable Description lastDescription;
     private volatile long searchedInterruptionCount = -1;
+private volatile long lastStuckCheckMs;
 
     private SessionFencer(
             TransactionCoordinator coordinator,
@@ -40,11 +44,10 @@ public final class SessionFencer {
         this.commitMarkerSearch = commitMarkerSearch;
         this.coordinator = coordinator;
         this.timeoutMs = timeoutMs;
-        startMs = coordinator.getNowMs();
-    }
+        startMs = coordinator.getNowMs(); lastStuckCheckMs = startMs; }
 
     /**
-     * Completes once the abort is replicated. Its markers can follow later. Fails at the first permanent error, or when
+     * Completes once the abort is replicated, or the ID is a {@link StuckTransaction}. Its markers can follow later. Fails at the first permanent error, or when
      * an attempt ends after {@code timeoutMs}, and names the described state and the error.
      */
     public static CompletableFuture<Void> fenceSession(TransactionCoordinator coordinator, long timeoutMs) {
@@ -93,7 +96,8 @@ public final class SessionFencer {
             case EMPTY -> session.epoch() == 0 ? tryAbort(session) : initializeProducer();
             case ONGOING -> tryEndOpenTransaction(session);
             case COMPLETE_COMMIT -> tryAbort(session);
-            case PREPARE_ABORT, COMPLETE_ABORT -> confirmAbort();
+            case PREPARE_COMMIT -> checkStuckCommit(session);
+case PREPARE_ABORT, COMPLETE_ABORT -> confirmAbort();
             default -> CompletableFuture.completedFuture(false);
         };
     }
@@ -137,6 +141,12 @@ public final class SessionFencer {
                 .thenCompose(after -> isAborted(after) && after.state() == TransactionState.COMPLETE_ABORT
                         ? confirmAbort()
                         : CompletableFuture.completedFuture(isAborted(after)));
+    }
+
+    private CompletableFuture<Boolean> checkStuckCommit(Description session) {
+        return coordinator.getNowMs() - lastStuckCheckMs < STUCK_CHECK_INTERVAL_MS
+                ? CompletableFuture.completedFuture(false)
+                : StuckTransaction.confirmStuck(coordinator, session).whenComplete((isStuck, failure) -> lastStuckCheckMs = coordinator.getNowMs());
     }
 
     private CompletableFuture<Boolean> confirmAbort() {

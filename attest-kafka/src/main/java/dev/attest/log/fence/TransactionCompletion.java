@@ -8,7 +8,7 @@ public final class TransactionCompletion {
     private TransactionCompletion() {}
 
     /**
-     * Gives whether every transaction that {@code producerId} began before the call is complete. A deposed coordinator still
+     * Gives whether every transaction that {@code producerId} began before the call is complete, or will get no further marker. A deposed coordinator still
      * describes an earlier transaction, but cannot replicate a write, so the answer counts only after one.
      */
     public static CompletableFuture<Boolean> confirmCompletion(TransactionCoordinator coordinator, long producerId) {
@@ -17,7 +17,7 @@ public final class TransactionCompletion {
                 .thenCompose(before -> isComplete(before, producerId)
                         ? DurableState.describeOnSameBroker(coordinator, coordinator::appendProbe)
                                 .thenApply(after -> isComplete(after, producerId))
-                        : CompletableFuture.completedFuture(false));
+                        : StuckTransaction.confirmStuck(coordinator, before));
     }
 
     private static boolean isComplete(Description session, long producerId) {

@@ -33,6 +33,12 @@ public interface TransactionCoordinator {
     /** Appends a record for another ID to the same partition of the transaction log, and waits for its replication. */
     CompletableFuture<?> appendProbe();
 
+    /**
+     * Gives whether a partition of the {@code decided} transaction reports records or a marker of a later one. A partition that does
+     * not answer has none.
+     */
+    CompletableFuture<Boolean> hasLaterTransaction(Description decided);
+
     /** Grows with each failed request, each change of the broker, and each description that follows an election. */
     long getInterruptionCount();
 

@@ -307,14 +307,9 @@ public final class SimulatedCluster {
         return nextProducerId++;
     }
 
-    /** Returns whether a coordinator stays in {@code PREPARE_COMMIT}, because a partition has refused its marker. */
-    public boolean hasStuckCommit() {
-        return transactionalIds.values().stream().anyMatch(TransactionalId::hasStuckCommit);
-    }
-
     boolean hasWrittenAllMarkers(long producerId) {
         return transactionalIds.values().stream()
-                .anyMatch(id -> id.getKafkaProducerId() == producerId && id.hasAllMarkers());
+                .anyMatch(id -> id.getKafkaProducerId() == producerId && (id.hasAllMarkers() || id.isStuck()));
     }
 
     /** Makes the coordinators unable to identify the producers so far, as after a loss or an expiry of their IDs. */

@@ -48,6 +48,12 @@ final class SimulatedCoordinator implements TransactionCoordinator {
         return sendWrite(() -> !cluster.getTransactionLog().isFollowerPaused());
     }
 
+    /** The partitions answer without latency or faults. */
+    @Override
+    public CompletableFuture<Boolean> hasLaterTransaction(Description decided) {
+        return CompletableFuture.completedFuture(id.hasLaterTransaction(decided.epoch()));
+    }
+
     @Override
     public long getInterruptionCount() {
         return electionCount + failureCount;

@@ -352,6 +352,12 @@ public final class SimulatedPartition {
                 || (markerId.producerEpoch() == state.epoch() && state.openGroup() == null);
     }
 
+    /** Returns whether the producer has records of {@code id}, or a batch of a later epoch. */
+    boolean hasTransactionFrom(TransactionId id) {
+        ProducerState state = getProducerState(id.producerId());
+        return state.epoch() >= id.producerEpoch() + (state.nextSequence() > 0 ? 0 : 1);
+    }
+
     /** Decides all records of the producer since its last marker, whatever their epochs. */
     void appendMarker(TransactionId markerId, boolean isCommit, int coordinatorEpoch) {
         BatchHeader.Kind kind = isCommit ? BatchHeader.Kind.COMMIT : BatchHeader.Kind.ABORT;
@@ -360,7 +366,9 @@ public final class SimulatedPartition {
             group.decision = kind;
         }
         addEntry(createHeader(endOffset, markerId, kind, -1, coordinatorEpoch), null, group);
-        setProducerState(markerId.producerId(), new ProducerState(markerId.producerEpoch(), 0, null));
+        ProducerState previous = getProducerState(markerId.producerId());
+ int nextSequence = previous.epoch() == markerId.producerEpoch() ? previous.nextSequence() : 0;
+ setProducerState(markerId.producerId(), new ProducerState(markerId.producerEpoch(), nextSequence, null));
     }
 
     /** Appends a client's commit marker if the open records of its producer are those of the transaction with {@code id}. */

@@ -102,6 +102,10 @@ public final class SimulatedTransaction {
                 .count();
     }
 
+    boolean hasLaterTransaction(int decisionEpoch) {
+        return unmarkedPartitions.stream().anyMatch(partition -> partition.isAvailable() && partition.hasTransactionFrom(new TransactionId(id.producerId(), decisionEpoch)));
+    }
+
     int getPartitionCount() {
         return partitions.size();
     }

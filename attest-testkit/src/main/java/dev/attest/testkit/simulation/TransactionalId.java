@@ -79,9 +79,13 @@ final class TransactionalId {
         return metadata.transaction() == null || metadata.transaction().isComplete();
     }
 
-    boolean hasStuckCommit() {
-        return metadata.state() == TransactionState.PREPARE_COMMIT
-                && Objects.requireNonNull(metadata.transaction()).isAbandoned();
+    boolean hasLaterTransaction(int decisionEpoch) {
+        return metadata.transaction() != null && metadata.transaction().hasLaterTransaction(decisionEpoch);
+    }
+
+    /** Returns whether a partition has refused a marker, so that the coordinator sends no further one. */
+    boolean isStuck() {
+        return metadata.transaction() != null && metadata.transaction().isAbandoned() && hasLaterTransaction(getEpoch());
     }
 
     boolean hasPendingMarker(SimulatedPartition partition) {

@@ -1,4 +1,5 @@
 package dev.attest.log.kafka.marker;
+import dev.attest.log.kafka.protocol.OpenTransactionLookup;
 
 import dev.attest.log.BatchHeader;
 import dev.attest.log.OffsetRange;

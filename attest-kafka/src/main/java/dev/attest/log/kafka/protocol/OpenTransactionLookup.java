@@ -1,7 +1,5 @@
-package dev.attest.log.kafka.marker;
+package dev.attest.log.kafka.protocol;
 
-import dev.attest.log.kafka.protocol.BrokerConnections;
-import dev.attest.log.kafka.protocol.RequestType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +15,13 @@ import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 
 /** The transactions that a leader reports as open. The report can be unreplicated or stale, so it proves nothing. */
-enum OpenTransactionLookup implements RequestType<TopicPartition, List<OpenTransactionLookup.OpenTransaction>> {
+public enum OpenTransactionLookup implements RequestType<TopicPartition, List<OpenTransactionLookup.OpenTransaction>> {
     INSTANCE,
     /** Also gives each producer without an open transaction, with start offset -1. */
     ALL_PRODUCERS;
 
-    record OpenTransaction(
-            TopicPartition partition, long startOffset, long producerId, int producerEpoch, int coordinatorEpoch) {}
+    /** {@code hasRecords} is false if the partition has only a marker with {@code producerEpoch}. */
+ public record OpenTransaction(TopicPartition partition, long startOffset, long producerId, int producerEpoch, int coordinatorEpoch, boolean hasRecords) {}
 
     @Override
     public AbstractRequest.Builder<?> createRequest(List<TopicPartition> inputs, BrokerConnections connections) {
@@ -56,7 +54,7 @@ enum OpenTransactionLookup implements RequestType<TopicPartition, List<OpenTrans
                             producer.currentTxnStartOffset(),
                             producer.producerId(),
                             producer.producerEpoch(),
-                            Math.max(0, producer.coordinatorEpoch())))
+                            Math.max(0, producer.coordinatorEpoch()), producer.lastSequence() >= 0))
                     .toList();
         };
     }
