@@ -16,3 +16,5 @@ A partition admits records only after their registration is replicated. So that 
 | Take an open transaction as the evidence | It disappears when `attest recover` aborts that transaction. The partition's last sequence number stays |
 
 **Limit.** After such an expiry and election the coordinator completes the decision. A process that has been paused since then at exactly the next epoch could commit once more. That forks the changelog, which halts the task, as after any fence that Kafka has lost.
+
+On Kafka 4.3 and later no transaction counted as hanging, because a worker can write a [skipped marker](skipped-markers.md). One now does if the coordinator no longer shows its outcome.

@@ -189,10 +189,10 @@ public interface Log extends AutoCloseable {
     CompletableFuture<List<UUID>> listSessionIds();
 
     /**
-     * Returns whether {@code producerId} is a session's, and its coordinator has written the markers of all its transactions so
-     * far. Gives false on brokers that can skip a marker.
+     * Returns whether {@code transaction} is a session's, and its coordinator has written the markers of all that producer's
+     * transactions so far, or never will. On brokers that can skip a marker, it gives false while a worker can write that.
      */
-    CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId);
+    CompletableFuture<Boolean> hasWrittenAllMarkers(TransactionId transaction);
 
     /**
      * Commits the open records of {@code transaction} in {@code partition}, without its coordinator. The caller knows that it

@@ -136,7 +136,7 @@ final class BatchIndex {
                     }
                     CompletableFuture<Void> pause = nowMs - startMs < COORDINATOR_POLL_INTERVAL_MS
                             ? reader.waitUntilMs(nowMs + MARKER_POLL_INTERVAL_MS)
-                            : hasNoPendingMarker(id.producerId()).thenCompose(isComplete -> {
+                            : hasNoPendingMarker(id).thenCompose(isComplete -> {
                                 isFinal.set(isComplete);
                                 return reader.waitUntilMs(isComplete ? nowMs : nowMs + COORDINATOR_POLL_INTERVAL_MS);
                             });
@@ -148,11 +148,11 @@ final class BatchIndex {
                 .thenApply(done -> getTrace(id, searchOffset));
     }
 
-    /** Gives whether no marker of {@code producerId} follows {@code offset}, and no coordinator will write one. */
-    CompletableFuture<Boolean> hasLostMarker(long producerId, long offset) {
+    /** Gives whether no marker of the producer of {@code id} follows {@code offset}, and no coordinator will write one. */
+    CompletableFuture<Boolean> hasLostMarker(TransactionId id, long offset) {
         BooleanSupplier hasMarker =
-                () -> getBatches(producerId).tailMap(offset).values().stream().anyMatch(BatchHeader::isMarker);
-        return hasNoPendingMarker(producerId)
+                () -> getBatches(id.producerId()).tailMap(offset).values().stream().anyMatch(BatchHeader::isMarker);
+        return hasNoPendingMarker(id)
                 .thenCompose(isComplete -> isComplete
                         ? findEndOffset()
                                 .thenCompose(end -> readUntil(
@@ -162,12 +162,11 @@ final class BatchIndex {
                         : completedFuture(false));
     }
 
-    private CompletableFuture<Boolean> hasNoPendingMarker(long producerId) {
+    private CompletableFuture<Boolean> hasNoPendingMarker(TransactionId id) {
         return reader.sendRequest(
-                "ask the coordinator of producer ID " + producerId,
-                log -> log.isSessionProducer(producerId)
+                "ask the coordinator of " + id, log -> log.isSessionProducer(id.producerId())
                         .thenCompose(
-                                isKnown -> isKnown ? log.hasWrittenAllMarkers(producerId) : completedFuture(true)));
+                                isKnown -> isKnown ? log.hasWrittenAllMarkers(id) : completedFuture(true)));
     }
 
     private Collection<BatchHeader> listBatches(TransactionId id, long searchOffset) {

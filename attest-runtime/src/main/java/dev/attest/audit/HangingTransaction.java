@@ -28,7 +28,7 @@ public record HangingTransaction(TopicPartition partition, long startOffset, Tra
                                 .isWrittenBySession(reader, producerIds)
                                 .thenCompose(isSession -> isSession
                                         ? new BatchIndex(reader, partition)
-                                                .hasLostMarker(suspect.get().id.producerId(), suspect.get().startOffset)
+                                                .hasLostMarker(suspect.get().id, suspect.get().startOffset)
                                         : completedFuture(false))
                                 .thenApply(isHanging -> isHanging ? suspect : Optional.empty()));
     }

@@ -1,4 +1,5 @@
 package dev.attest.faults.log;
+import dev.attest.log.TransactionId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -208,17 +209,17 @@ class ProtocolFaultIT {
                 // A coordinator without followers answers this once its append has timed out.
                 Treatment failedAppend = new Treatment(Errors.COORDINATOR_NOT_AVAILABLE, 0, false, 0);
                 cluster.treatments = api -> api == ApiKeys.INIT_PRODUCER_ID ? failedAppend : Treatment.NONE;
-                assertThatThrownBy(log.hasWrittenAllMarkers(producerId)::join).hasCauseInstanceOf(LogException.class);
+                assertThatThrownBy(log.hasWrittenAllMarkers(new TransactionId(producerId, 0))::join).hasCauseInstanceOf(LogException.class);
             } else {
                 cluster.staleCoordinatorId = (coordinatorId + 1) % VirtualCluster.BROKER_COUNT;
-                assertThat(fixture.waitFor(log.hasWrittenAllMarkers(producerId)))
+                assertThat(fixture.waitFor(log.hasWrittenAllMarkers(new TransactionId(producerId, 0))))
                         .isFalse();
             }
 
             cluster.staleCoordinatorId = VirtualCluster.NO_BROKER;
             cluster.treatments = api -> Treatment.NONE;
             producer.commitTransaction();
-            await().atMost(Duration.ofMinutes(1)).until(() -> fixture.waitFor(log.hasWrittenAllMarkers(producerId)));
+            await().atMost(Duration.ofMinutes(1)).until(() -> fixture.waitFor(log.hasWrittenAllMarkers(new TransactionId(producerId, 0))));
         }
     }
 

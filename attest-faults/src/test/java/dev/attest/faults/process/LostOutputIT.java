@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -56,13 +56,9 @@ class LostOutputIT {
                                     + job.getInputTopic()));
 
             // The plan needs an acceptance only if readers have got the first part of that transaction.
-            PLAN_HASH
-                    .matcher(job.runCommand("recover", "apply").output())
-                    .results()
-                    .map(MatchResult::group)
-                    .findFirst()
-                    .ifPresent(hash -> job.runCommand("recover", "apply", "--accept=" + hash)
-                            .requireExitCode(0));
+            CommandResult result = job.runCommand("recover", "apply");
+            Matcher hash = PLAN_HASH.matcher(result.output() + result.errors());
+            (hash.find() ? job.runCommand("recover", "apply", "--accept=" + hash.group()) : result).requireExitCode(0);
             Awaitility.await()
                     .atMost(Duration.ofMinutes(2))
                     .untilAsserted(() -> assertThat(

@@ -1,4 +1,5 @@
 package dev.attest.log.fence;
+import java.util.function.Predicate;
 
 import dev.attest.log.fence.TransactionCoordinator.Description;
 import java.util.concurrent.CompletableFuture;
@@ -10,13 +11,14 @@ public final class TransactionCompletion {
     /**
      * Gives whether every transaction that {@code producerId} began before the call is complete, or will get no further marker. A deposed coordinator still
      * describes an earlier transaction, but cannot replicate a write, so the answer counts only after one.
-     */
-    public static CompletableFuture<Boolean> confirmCompletion(TransactionCoordinator coordinator, long producerId) {
-        return coordinator
+ *
+ * @param mayBeRepaired whether a worker can still write a skipped marker, given the completed state
+ */
+    public static CompletableFuture<Boolean> confirmCompletion(TransactionCoordinator coordinator, long producerId, Predicate<Description> mayBeRepaired) { return coordinator
                 .describeTransaction()
                 .thenCompose(before -> isComplete(before, producerId)
                         ? DurableState.describeOnSameBroker(coordinator, coordinator::appendProbe)
-                                .thenApply(after -> isComplete(after, producerId))
+                                .thenApply(after -> isComplete(after, producerId) && !mayBeRepaired.test(after))
                         : StuckTransaction.confirmStuck(coordinator, before));
     }
 

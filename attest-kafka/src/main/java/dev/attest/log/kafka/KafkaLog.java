@@ -1,4 +1,6 @@
 package dev.attest.log.kafka;
+import dev.attest.log.fence.TransactionCoordinator;
+import java.util.function.Predicate;
 
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
@@ -524,10 +526,8 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId) {
-        if (markerGuard != null) {
-            return CompletableFuture.completedFuture(false);
-        }
+    public CompletableFuture<Boolean> hasWrittenAllMarkers(TransactionId transaction) { long producerId = transaction.producerId();
+  Predicate<TransactionCoordinator.Description> mayBeRepaired = session -> markerGuard != null && MarkerGuard.canRepair(transaction, session);
         return findSessionTransactionalId(producerId)
                 .thenCompose(id -> id.isEmpty()
                         ? CompletableFuture.completedFuture(false)
@@ -536,7 +536,7 @@ public final class KafkaLog implements Log {
                                 () -> coordinators.runOperation(
                                         id.get(),
                                         coordinator ->
-                                                TransactionCompletion.confirmCompletion(coordinator, producerId))));
+                                                TransactionCompletion.confirmCompletion(coordinator, producerId, mayBeRepaired))));
     }
 
     private CompletableFuture<Optional<String>> findSessionTransactionalId(long producerId) {

@@ -394,11 +394,11 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasWrittenAllMarkers(long producerId) {
+    public CompletableFuture<Boolean> hasWrittenAllMarkers(TransactionId transaction) {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "transactions"),
                 DELIVERY_TIMEOUT_MS,
-                () -> cluster.hasWrittenAllMarkers(producerId));
+                () -> cluster.hasWrittenAllMarkers(transaction.producerId()));
     }
 
     @Override
