@@ -21,6 +21,7 @@
 - *A repair adopts every transaction that it names.* The record of a conflict also names one that aborted everywhere, which then counted as lost.
 - *Tasks share a lookup if they ask for the same start time.* That time could be in the future, so each task sent its own: 8 million pending calls.
 - *An abort marker contradicts a commit.* After a tear it can be the second marker, and a truncation can end between the two. A random event-time job halted on an intact log (seed 1550).
+- *The end of a gap locates it.* A stage was truncated between two reads of one search, so the gap ended above cached batches, and deleted results counted as lost.
 - *The batch at the last stable offset is the hanging transaction's.* Kafka keeps a transaction open after retention has deleted its records. The search now starts from `DescribeProducers`.
 - *The audit stops truncation under frequent restarts.* `TruncationDelayTest` failed for 2 of 12 scheduler seeds. Its workload had implausible timestamps, whose IDs get the brokers' clock and so pinned the rebuild start.
 

@@ -11,10 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -40,7 +38,9 @@ final class BatchIndex {
     /** The end of each range that was read, by its start. */
     private final NavigableMap<Long, Long> readRanges = new TreeMap<>();
 
-    private final NavigableSet<Long> gapEndOffsets = new TreeSet<>();
+    /** The same for deleted or compacted offsets. A deletion between two reads can also cover a range that was read. */
+    private final NavigableMap<Long, Long> gaps = new TreeMap<>();
+
     private @Nullable CompletableFuture<Long> endOffset;
 
     BatchIndex(EvidenceReader reader, TopicPartition partition) {
@@ -65,7 +65,7 @@ final class BatchIndex {
 
     /** Returns whether deleted or compacted offsets were found after {@code offset}. */
     boolean hasGapAfter(long offset) {
-        return gapEndOffsets.higher(offset) != null;
+        return !gaps.isEmpty() && gaps.lastEntry().getValue() > offset;
     }
 
     CompletableFuture<Void> readRange(long start, long end) {
@@ -91,7 +91,7 @@ final class BatchIndex {
         long expectedOffset = offset;
         for (BatchHeader batch : page.batches()) {
             if (batch.baseOffset() > expectedOffset || batch.kind() == BatchHeader.Kind.COMPACTED_MARKER) {
-                gapEndOffsets.add(batch.baseOffset());
+                addGap(Math.min(expectedOffset, batch.baseOffset() - 1), batch.baseOffset());
             }
             expectedOffset = batch.lastOffset() + 1;
             if (batch.kind() != BatchHeader.Kind.PLAIN) {
@@ -100,12 +100,17 @@ final class BatchIndex {
             listener.accept(page, batch);
         }
         if (page.nextOffset() > expectedOffset) {
-            gapEndOffsets.add(page.nextOffset());
+            addGap(expectedOffset, page.nextOffset());
         }
         long end = findReadEnd(page.nextOffset());
         Map.Entry<Long, Long> previous = readRanges.floorEntry(offset);
         readRanges.subMap(offset, true, end, true).clear();
         readRanges.put(previous != null && previous.getValue() >= offset ? previous.getKey() : offset, end);
+    }
+
+    private void addGap(long start, long end) {
+        gaps.subMap(start, end).values().removeIf(earlierEnd -> earlierEnd <= end);
+        gaps.putIfAbsent(start, end);
     }
 
     /** Searches from {@code searchOffset} up to the transaction's marker, or else up to the end of the partition. */
@@ -150,8 +155,8 @@ final class BatchIndex {
 
     /** Gives whether no marker of the producer of {@code id} follows {@code offset}, and no coordinator will write one. */
     CompletableFuture<Boolean> hasLostMarker(TransactionId id, long offset) {
-        BooleanSupplier hasMarker =
-                () -> getBatches(id.producerId()).tailMap(offset).values().stream().anyMatch(BatchHeader::isMarker);
+        BooleanSupplier hasMarker = () ->
+                getBatches(id.producerId()).tailMap(offset).values().stream().anyMatch(BatchHeader::isMarker);
         return hasNoPendingMarker(id)
                 .thenCompose(isComplete -> isComplete
                         ? findEndOffset()
@@ -164,9 +169,9 @@ final class BatchIndex {
 
     private CompletableFuture<Boolean> hasNoPendingMarker(TransactionId id) {
         return reader.sendRequest(
-                "ask the coordinator of " + id, log -> log.isSessionProducer(id.producerId())
-                        .thenCompose(
-                                isKnown -> isKnown ? log.hasWrittenAllMarkers(id) : completedFuture(true)));
+                "ask the coordinator of " + id,
+                log -> log.isSessionProducer(id.producerId())
+                        .thenCompose(isKnown -> isKnown ? log.hasWrittenAllMarkers(id) : completedFuture(true)));
     }
 
     private Collection<BatchHeader> listBatches(TransactionId id, long searchOffset) {
@@ -199,8 +204,8 @@ final class BatchIndex {
                 batches.add(batch);
             }
         }
-        Long gapEnd = gapEndOffsets.floor(end);
-        return new Trace(batches, marker, gapEnd != null && gapEnd > searchOffset ? gapEnd : -1);
+        Map.Entry<Long, Long> gap = gaps.lowerEntry(end);
+        return new Trace(batches, marker, gap != null && gap.getValue() > searchOffset ? gap.getValue() : -1);
     }
 
     /** Passes each record of {@code trace} that the partition still has to {@code consumer}, with its sequence number. */

@@ -156,7 +156,8 @@ final class LossSearch {
             return addIntactProducer(transaction.id.producerId(), span);
         }
         // An abort marker without its records can be the second of two opposite markers.
- boolean isDeleted = trace.gapEndOffset() >= 0 && (trace.isCommitted() || trace.batches().isEmpty());
+        boolean isDeleted = trace.gapEndOffset() >= 0
+                && (trace.isCommitted() || trace.batches().isEmpty());
         // Once the search has found a loss, an election at the log start can also have lost what looks deleted.
         if (isDeleted
                 && (lossEnd < 0 || span.epochEnd() > logStart)

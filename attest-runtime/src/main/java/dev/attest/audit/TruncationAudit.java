@@ -130,20 +130,26 @@ public final class TruncationAudit implements Truncator.Gate {
                 .thenCompose(tear -> tear.isPresent()
                         ? completedFuture(tear.map(Tear::description))
                         : history.findCheckpoint()
-                                .thenCompose(checkpoint -> checkpoint.isEmpty() && history.findOldCommitOffset().isPresent() ? completedFuture(true) : isAudited(history, checkpoint, initialEnd, startMs))
+                                .thenCompose(checkpoint -> checkpoint.isEmpty()
+                                                && history.findOldCommitOffset().isPresent()
+                                        ? completedFuture(true)
+                                        : isAudited(history, checkpoint, initialEnd, startMs))
                                 .thenApply(isAudited -> Optional.ofNullable(
                                         isAudited ? null : "no owner has audited its records there")));
     }
 
     private CompletableFuture<Boolean> isAudited(
             TaskHistory history, Optional<AuditCheckpoint> checkpoint, long initialEnd, long startMs) {
-        CompletableFuture<Boolean> result = history.readTransactions(checkpoint.map(AuditCheckpoint::position).orElse(0L))
+        CompletableFuture<Boolean> result = history.readTransactions(
+                        checkpoint.map(AuditCheckpoint::position).orElse(0L))
                 .thenApply(later -> later.stream()
                         .filter(transaction -> transaction.getFirstOffset() < initialEnd)
                         .flatMap(transaction -> transaction.getRanges().keySet().stream())
                         .noneMatch(partition -> topics.managed().contains(partition.topic())));
         for (String topic : topics.managed()) {
-            for (AuditCheckpoint.Output output : checkpoint.stream().flatMap(found -> found.streamOutputs(topic)).toList()) {
+            for (AuditCheckpoint.Output output : checkpoint.stream()
+                    .flatMap(found -> found.streamOutputs(topic))
+                    .toList()) {
                 var range = new PartitionMonitor.PartitionRange(topic, output.topicId(), 0, taskCount);
                 result = result.thenCombine(
                         history.reader.sendRequest(

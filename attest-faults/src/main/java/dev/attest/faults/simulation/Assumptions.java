@@ -4,7 +4,6 @@ import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.Topics;
-import dev.attest.runtime.Stall;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import org.jspecify.annotations.Nullable;
 

@@ -206,7 +206,7 @@ final class DamageRun {
             operator.recoverApplication(machines, generator.takeMirrorSwitch());
             return true;
         } catch (RuntimeException e) {
-            
+
             boolean mayRefuse = profile.hasDamage(damage -> damage.operation() == Operation.ADD_PARTITION
                     || (lacksCopy && (damage.target() == Target.CHANGELOG || damage.operation() == Operation.MIRROR)));
             if (!mayRefuse || !(e instanceof RefusalException)) {
@@ -264,7 +264,7 @@ final class DamageRun {
                 return true;
             } else if (!isExact && isOverdue) {
                 List<ResultOracle.Difference> differences = requireNoWrongResult();
-                
+
                 simulation.failProperty(
                         areAllTasksRunning() ? "ExactOrHalted" : "RunningOrHalted",
                         differences.size() + " differences, first "

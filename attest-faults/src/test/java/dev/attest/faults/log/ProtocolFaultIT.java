@@ -1,5 +1,4 @@
 package dev.attest.faults.log;
-import dev.attest.log.TransactionId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
+import dev.attest.log.TransactionId;
 import dev.attest.log.kafka.KafkaLog;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -209,7 +209,8 @@ class ProtocolFaultIT {
                 // A coordinator without followers answers this once its append has timed out.
                 Treatment failedAppend = new Treatment(Errors.COORDINATOR_NOT_AVAILABLE, 0, false, 0);
                 cluster.treatments = api -> api == ApiKeys.INIT_PRODUCER_ID ? failedAppend : Treatment.NONE;
-                assertThatThrownBy(log.hasWrittenAllMarkers(new TransactionId(producerId, 0))::join).hasCauseInstanceOf(LogException.class);
+                assertThatThrownBy(log.hasWrittenAllMarkers(new TransactionId(producerId, 0))::join)
+                        .hasCauseInstanceOf(LogException.class);
             } else {
                 cluster.staleCoordinatorId = (coordinatorId + 1) % VirtualCluster.BROKER_COUNT;
                 assertThat(fixture.waitFor(log.hasWrittenAllMarkers(new TransactionId(producerId, 0))))
@@ -219,7 +220,8 @@ class ProtocolFaultIT {
             cluster.staleCoordinatorId = VirtualCluster.NO_BROKER;
             cluster.treatments = api -> Treatment.NONE;
             producer.commitTransaction();
-            await().atMost(Duration.ofMinutes(1)).until(() -> fixture.waitFor(log.hasWrittenAllMarkers(new TransactionId(producerId, 0))));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> fixture.waitFor(log.hasWrittenAllMarkers(new TransactionId(producerId, 0))));
         }
     }
 

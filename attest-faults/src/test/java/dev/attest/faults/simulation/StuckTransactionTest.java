@@ -1,12 +1,12 @@
 package dev.attest.faults.simulation;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only {@code __transaction_state} loses its tail, so that a coordinator can return to an earlier decision. */
 class StuckTransactionTest extends LoadedFleetTestBase {

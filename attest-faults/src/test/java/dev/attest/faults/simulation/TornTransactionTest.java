@@ -213,8 +213,11 @@ class TornTransactionTest extends LoadedFleetTestBase {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(false, partition -> false);
         long secondMarkerOffset = getOutput().getOffsets().end() - 1;
-        int resultCount = listResults(0).size(); producer.appendToAll(); fleet.machines().get(0).setEnabled(true);
-        assertThat(scheduler.runUntil(() -> listResults(0).size() > resultCount, RECOVERY_DURATION_MS)).isTrue();
+        int resultCount = listResults(0).size();
+        producer.appendToAll();
+        fleet.machines().get(0).setEnabled(true);
+        assertThat(scheduler.runUntil(() -> listResults(0).size() > resultCount, RECOVERY_DURATION_MS))
+                .isTrue();
         fleet.crashAll(false);
         getOutput().deleteBefore(secondMarkerOffset);
         getOutput().electLeader();
@@ -224,7 +227,8 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
-    @Test void deletedMarkerOfAnUnauditedTransactionHaltsTheTask() {
+    @Test
+    void deletedMarkerOfAnUnauditedTransactionHaltsTheTask() {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(true, partition -> false);
         int resultCount = listResults(0).size();

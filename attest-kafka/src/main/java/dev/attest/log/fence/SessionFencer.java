@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class SessionFencer {
     private static final long MAX_POLL_INTERVAL_MS = 50;
 
-/** A healthy commit completes much earlier, so it costs no lookup in its partitions. */
-private static final long STUCK_CHECK_INTERVAL_MS = 1_000;
+    /** A healthy commit completes much earlier, so it costs no lookup in its partitions. */
+    private static final long STUCK_CHECK_INTERVAL_MS = 1_000;
 
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final TransactionCoordinator coordinator;
@@ -35,7 +35,7 @@ private static final long STUCK_CHECK_INTERVAL_MS = 1_000;
     private final long startMs;
     private volatile @Nullable Description lastDescription;
     private volatile long searchedInterruptionCount = -1;
-private volatile long lastStuckCheckMs;
+    private volatile long lastStuckCheckMs;
 
     private SessionFencer(
             TransactionCoordinator coordinator,
@@ -44,7 +44,9 @@ private volatile long lastStuckCheckMs;
         this.commitMarkerSearch = commitMarkerSearch;
         this.coordinator = coordinator;
         this.timeoutMs = timeoutMs;
-        startMs = coordinator.getNowMs(); lastStuckCheckMs = startMs; }
+        startMs = coordinator.getNowMs();
+        lastStuckCheckMs = startMs;
+    }
 
     /**
      * Completes once the abort is replicated, or the ID is a {@link StuckTransaction}. Its markers can follow later. Fails at the first permanent error, or when
@@ -97,7 +99,7 @@ private volatile long lastStuckCheckMs;
             case ONGOING -> tryEndOpenTransaction(session);
             case COMPLETE_COMMIT -> tryAbort(session);
             case PREPARE_COMMIT -> checkStuckCommit(session);
-case PREPARE_ABORT, COMPLETE_ABORT -> confirmAbort();
+            case PREPARE_ABORT, COMPLETE_ABORT -> confirmAbort();
             default -> CompletableFuture.completedFuture(false);
         };
     }
@@ -146,7 +148,8 @@ case PREPARE_ABORT, COMPLETE_ABORT -> confirmAbort();
     private CompletableFuture<Boolean> checkStuckCommit(Description session) {
         return coordinator.getNowMs() - lastStuckCheckMs < STUCK_CHECK_INTERVAL_MS
                 ? CompletableFuture.completedFuture(false)
-                : StuckTransaction.confirmStuck(coordinator, session).whenComplete((isStuck, failure) -> lastStuckCheckMs = coordinator.getNowMs());
+                : StuckTransaction.confirmStuck(coordinator, session)
+                        .whenComplete((isStuck, failure) -> lastStuckCheckMs = coordinator.getNowMs());
     }
 
     private CompletableFuture<Boolean> confirmAbort() {

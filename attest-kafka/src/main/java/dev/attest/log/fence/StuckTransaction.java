@@ -18,10 +18,14 @@ final class StuckTransaction {
      */
     static CompletableFuture<Boolean> confirmStuck(TransactionCoordinator coordinator, Description latest) {
         return latest.state() == TransactionState.PREPARE_COMMIT || latest.state() == TransactionState.PREPARE_ABORT
-                ? coordinator.hasLaterTransaction(latest).thenCompose(hasLater -> hasLater
-                        ? DurableState.describeAfterWrite(coordinator, coordinator::appendProbe)
-                                .thenApply(after -> after.state() == latest.state() && after.producerId() == latest.producerId() && after.epoch() == latest.epoch())
-                        : CompletableFuture.completedFuture(false))
+                ? coordinator
+                        .hasLaterTransaction(latest)
+                        .thenCompose(hasLater -> hasLater
+                                ? DurableState.describeAfterWrite(coordinator, coordinator::appendProbe)
+                                        .thenApply(after -> after.state() == latest.state()
+                                                && after.producerId() == latest.producerId()
+                                                && after.epoch() == latest.epoch())
+                                : CompletableFuture.completedFuture(false))
                 : CompletableFuture.completedFuture(false);
     }
 }

@@ -1,6 +1,4 @@
 package dev.attest.log.kafka;
-import dev.attest.log.fence.TransactionCoordinator;
-import java.util.function.Predicate;
 
 import dev.attest.log.AppendResult;
 import dev.attest.log.BatchPage;
@@ -21,6 +19,7 @@ import dev.attest.log.TransactionId;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import dev.attest.log.fence.TransactionCompletion;
+import dev.attest.log.fence.TransactionCoordinator;
 import dev.attest.log.kafka.marker.CommitMarkerSearch;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.marker.MarkerWriter;
@@ -47,6 +46,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -526,8 +526,10 @@ public final class KafkaLog implements Log {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasWrittenAllMarkers(TransactionId transaction) { long producerId = transaction.producerId();
-  Predicate<TransactionCoordinator.Description> mayBeRepaired = session -> markerGuard != null && MarkerGuard.canRepair(transaction, session);
+    public CompletableFuture<Boolean> hasWrittenAllMarkers(TransactionId transaction) {
+        long producerId = transaction.producerId();
+        Predicate<TransactionCoordinator.Description> mayBeRepaired =
+                session -> markerGuard != null && MarkerGuard.canRepair(transaction, session);
         return findSessionTransactionalId(producerId)
                 .thenCompose(id -> id.isEmpty()
                         ? CompletableFuture.completedFuture(false)
@@ -535,8 +537,8 @@ public final class KafkaLog implements Log {
                                 "confirm the state of transactional ID " + id.get(),
                                 () -> coordinators.runOperation(
                                         id.get(),
-                                        coordinator ->
-                                                TransactionCompletion.confirmCompletion(coordinator, producerId, mayBeRepaired))));
+                                        coordinator -> TransactionCompletion.confirmCompletion(
+                                                coordinator, producerId, mayBeRepaired))));
     }
 
     private CompletableFuture<Optional<String>> findSessionTransactionalId(long producerId) {

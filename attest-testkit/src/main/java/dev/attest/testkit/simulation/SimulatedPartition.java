@@ -367,8 +367,8 @@ public final class SimulatedPartition {
         }
         addEntry(createHeader(endOffset, markerId, kind, -1, coordinatorEpoch), null, group);
         ProducerState previous = getProducerState(markerId.producerId());
- int nextSequence = previous.epoch() == markerId.producerEpoch() ? previous.nextSequence() : 0;
- setProducerState(markerId.producerId(), new ProducerState(markerId.producerEpoch(), nextSequence, null));
+        int nextSequence = previous.epoch() == markerId.producerEpoch() ? previous.nextSequence() : 0;
+        setProducerState(markerId.producerId(), new ProducerState(markerId.producerEpoch(), nextSequence, null));
     }
 
     /** Appends a client's commit marker if the open records of its producer are those of the transaction with {@code id}. */

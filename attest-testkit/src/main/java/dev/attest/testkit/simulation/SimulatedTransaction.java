@@ -103,7 +103,9 @@ public final class SimulatedTransaction {
     }
 
     boolean hasLaterTransaction(int decisionEpoch) {
-        return unmarkedPartitions.stream().anyMatch(partition -> partition.isAvailable() && partition.hasTransactionFrom(new TransactionId(id.producerId(), decisionEpoch)));
+        return unmarkedPartitions.stream()
+                .anyMatch(partition -> partition.isAvailable()
+                        && partition.hasTransactionFrom(new TransactionId(id.producerId(), decisionEpoch)));
     }
 
     int getPartitionCount() {

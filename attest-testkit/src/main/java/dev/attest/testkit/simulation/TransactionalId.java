@@ -85,7 +85,9 @@ final class TransactionalId {
 
     /** Returns whether a partition has refused a marker, so that the coordinator sends no further one. */
     boolean isStuck() {
-        return metadata.transaction() != null && metadata.transaction().isAbandoned() && hasLaterTransaction(getEpoch());
+        return metadata.transaction() != null
+                && metadata.transaction().isAbandoned()
+                && hasLaterTransaction(getEpoch());
     }
 
     boolean hasPendingMarker(SimulatedPartition partition) {

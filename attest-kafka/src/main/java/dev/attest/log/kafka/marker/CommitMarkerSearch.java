@@ -1,11 +1,11 @@
 package dev.attest.log.kafka.marker;
-import dev.attest.log.kafka.protocol.OpenTransactionLookup;
 
 import dev.attest.log.BatchHeader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.fence.TransactionCoordinator.Description;
 import dev.attest.log.kafka.protocol.BatchLookup;
 import dev.attest.log.kafka.protocol.OffsetLookup;
+import dev.attest.log.kafka.protocol.OpenTransactionLookup;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package dev.attest.log.kafka.marker;
-import dev.attest.log.fence.TransactionCoordinator.Description;
-import dev.attest.log.TransactionId;
 
+import dev.attest.log.TransactionId;
+import dev.attest.log.fence.TransactionCoordinator.Description;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import java.util.List;
@@ -44,10 +44,12 @@ public final class MarkerGuard implements AutoCloseable {
 
     /** Returns whether the completed {@code session} still shows the outcome of {@code transaction}. */
     public static boolean canRepair(TransactionId transaction, Description session) {
-        return TransactionOutcome.inferOutcome(transaction.producerEpoch(), session.state(), session.epoch()) != TransactionOutcome.UNKNOWN;
+        return TransactionOutcome.inferOutcome(transaction.producerEpoch(), session.state(), session.epoch())
+                != TransactionOutcome.UNKNOWN;
     }
 
-    @Override public void close() {
+    @Override
+    public void close() {
         repairThread.interrupt();
     }
 }

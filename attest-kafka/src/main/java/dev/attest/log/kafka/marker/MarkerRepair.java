@@ -1,11 +1,11 @@
 package dev.attest.log.kafka.marker;
-import dev.attest.log.kafka.protocol.OpenTransactionLookup;
 
 import dev.attest.log.fence.DurableState;
 import dev.attest.log.fence.TransactionCoordinator;
 import dev.attest.log.fence.TransactionCoordinator.Description;
-import dev.attest.log.kafka.protocol.OpenTransactionLookup.OpenTransaction;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
+import dev.attest.log.kafka.protocol.OpenTransactionLookup;
+import dev.attest.log.kafka.protocol.OpenTransactionLookup.OpenTransaction;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
 import java.util.Collection;

@@ -1,8 +1,8 @@
 package dev.attest.log.kafka.marker;
-import dev.attest.log.kafka.protocol.OpenTransactionLookup;
 
 import dev.attest.log.OpenProducer;
 import dev.attest.log.TransactionId;
+import dev.attest.log.kafka.protocol.OpenTransactionLookup;
 import dev.attest.log.kafka.protocol.OpenTransactionLookup.OpenTransaction;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;

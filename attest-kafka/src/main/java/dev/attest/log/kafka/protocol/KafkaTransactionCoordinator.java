@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the requests about another producer's transactional ID. */
 public final class KafkaTransactionCoordinator implements TransactionCoordinator {
-    private static final RequestLoop.Policy PARTITION_POLICY = new RequestLoop.Policy(/* connectionIndex= */ 0, /* timeoutMs= */ 2_000, /* isRepeatable= */ true);
+    private static final RequestLoop.Policy PARTITION_POLICY =
+            new RequestLoop.Policy(/* connectionIndex= */ 0, /* timeoutMs= */ 2_000, /* isRepeatable= */ true);
 
     private final RequestLoop loop;
     /** The description opens the connection: a session can commit, and change its epoch, during a handshake. */
@@ -126,11 +127,18 @@ public final class KafkaTransactionCoordinator implements TransactionCoordinator
     @Override
     public CompletableFuture<Boolean> hasLaterTransaction(Description decided) {
         return decided.partitions().stream()
-                .map(partition -> loop.call(new Route.Leader(partition), PARTITION_POLICY, OpenTransactionLookup.ALL_PRODUCERS, partition)
-                        .thenApply(producers -> producers.stream().anyMatch(state -> state.producerId() == decided.producerId()
-                                && state.producerEpoch() >= decided.epoch() + (state.hasRecords() ? 0 : 1)))
+                .map(partition -> loop.call(
+                                new Route.Leader(partition),
+                                PARTITION_POLICY,
+                                OpenTransactionLookup.ALL_PRODUCERS,
+                                partition)
+                        .thenApply(producers -> producers.stream()
+                                .anyMatch(state -> state.producerId() == decided.producerId()
+                                        && state.producerEpoch() >= decided.epoch() + (state.hasRecords() ? 0 : 1)))
                         .exceptionally(failure -> false))
-                .reduce(CompletableFuture.completedFuture(false), (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+                .reduce(
+                        CompletableFuture.completedFuture(false),
+                        (first, second) -> first.thenCombine(second, Boolean::logicalOr));
     }
 
     @Override

@@ -21,7 +21,13 @@ public enum OpenTransactionLookup implements RequestType<TopicPartition, List<Op
     ALL_PRODUCERS;
 
     /** {@code hasRecords} is false if the partition has only a marker with {@code producerEpoch}. */
- public record OpenTransaction(TopicPartition partition, long startOffset, long producerId, int producerEpoch, int coordinatorEpoch, boolean hasRecords) {}
+    public record OpenTransaction(
+            TopicPartition partition,
+            long startOffset,
+            long producerId,
+            int producerEpoch,
+            int coordinatorEpoch,
+            boolean hasRecords) {}
 
     @Override
     public AbstractRequest.Builder<?> createRequest(List<TopicPartition> inputs, BrokerConnections connections) {
@@ -54,7 +60,8 @@ public enum OpenTransactionLookup implements RequestType<TopicPartition, List<Op
                             producer.currentTxnStartOffset(),
                             producer.producerId(),
                             producer.producerEpoch(),
-                            Math.max(0, producer.coordinatorEpoch()), producer.lastSequence() >= 0))
+                            Math.max(0, producer.coordinatorEpoch()),
+                            producer.lastSequence() >= 0))
                     .toList();
         };
     }
