@@ -30,5 +30,6 @@ Rejected: rehearsing a record through all stages in one task, which calls user c
 - An untimed source held a watermark back while it waited for a source that waited for that watermark. Wait 1 now skips such sources.
 - A lost input position halted a task only if it recurred at the same commit. An ordered task commits a report at each start, so it restarted without end, at 3,006 commits in one test. The check now compares positions.
 - A send budget in bytes alone allowed one record for each watermark with a small write buffer. It now allows at least 15.
+- After a stage lost its tail, a rewound sender wrote records with old times at the reused offsets, and the reader skipped them as processed. Generated damage found it. The committed range now has the leader epoch of its end, and a record of a later epoch is new.
 
 **Not measured here:** the CPU time of an ordered stage, and that of the payments job after its loop moved to `StreamTimeOrder`.

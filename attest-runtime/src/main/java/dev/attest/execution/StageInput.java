@@ -29,7 +29,9 @@ final class StageInput {
     private final MergeTimes mergeTimes;
 
     /** An earlier execution has read the records below this offset. */
-    private final long rereadEndOffset;
+    private long rereadEndOffset;
+
+    private final int rereadEndEpoch;
 
     private StageKey processedKey;
 
@@ -55,6 +57,7 @@ final class StageInput {
                 ? committed.readRange()
                 : EventTimeState.ReadRange.EMPTY;
         rereadEndOffset = range.endOffset();
+        rereadEndEpoch = range.endEpoch();
         processedKey = range.processedKey();
     }
 
@@ -82,6 +85,9 @@ final class StageInput {
         isBufferAbandoned = false;
         int count = 0;
         for (; count < RECORDS_PER_STEP && queue.fill(); count++) {
+            if (rereadEndEpoch >= 0 && queue.getRecords().getLeaderEpoch(queue.getFirstIndex()) > rereadEndEpoch) {
+                rereadEndOffset = Math.min(rereadEndOffset, queue.getFirstOffset());
+            }
             StageKey sentKey = StageHeader.findKey(queue.getRecords(), queue.getFirstIndex());
             StageKey key = sentKey == null ? null : mergeTimes.raiseKey(sentKey);
             if (key != null && processedKey.isBefore(key)) {
@@ -191,8 +197,11 @@ final class StageInput {
     }
 
     EventTimeState.ReadRange getReadRange() {
+        InputPosition end = getReadOffset() > rereadEndOffset
+                ? queue.getPosition()
+                : new InputPosition(rereadEndOffset, rereadEndEpoch);
         return new EventTimeState.ReadRange(
-                topicId, getPosition().offset(), Math.max(rereadEndOffset, getReadOffset()), processedKey);
+                topicId, getPosition().offset(), end.offset(), end.leaderEpoch(), processedKey);
     }
 
     boolean hasProcessed(long offset) {

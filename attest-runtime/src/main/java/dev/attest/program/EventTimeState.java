@@ -45,9 +45,11 @@ public record EventTimeState(
     /**
      * The records of a stage that waited in memory, and that the next execution reads again. Those from {@code startOffset}
      * to before {@code endOffset} are processed if their key is at most {@code processedKey}.
+     *
+     * @param endEpoch the leader epoch before {@code endOffset}, or -1. A record of a later one has replaced a lost tail
      */
-    public record ReadRange(UUID topicId, long startOffset, long endOffset, StageKey processedKey) {
-        public static final ReadRange EMPTY = new ReadRange(new UUID(0, 0), 0, 0, StageKey.MIN);
+    public record ReadRange(UUID topicId, long startOffset, long endOffset, int endEpoch, StageKey processedKey) {
+        public static final ReadRange EMPTY = new ReadRange(new UUID(0, 0), 0, 0, -1, StageKey.MIN);
     }
 
     public static String nameTopic(String topic) {

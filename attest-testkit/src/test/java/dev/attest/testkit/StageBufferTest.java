@@ -18,9 +18,15 @@ import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
+import dev.attest.program.LogicalTime;
+import dev.attest.store.io.ByteWriter;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +38,44 @@ class StageBufferTest {
     private static final String STAGE_TOPIC = STAGE.resolveName(TestDriver.APPLICATION_ID);
     private static final Topic<String, String> SECOND_INPUT = Fixtures.createTopic("second-input");
     private static final KeyValueSpec<String, Long> COUNTS = KeyValueSpec.of("counts", Serdes.String(), Serdes.Long());
+
+    @Test
+    void recordThatReplacesALostTailIsNotTakenForAProcessedOne() {
+        Deployment deployment = new Deployment(1, "input", "output", STAGE_TOPIC);
+        Application application = createForwarding(InputMode.MERGED).build();
+        int receiver = Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), Deployment.TASK_COUNT);
+        var stage = deployment.cluster.getPartition(new TopicPartition(STAGE_TOPIC, receiver));
+        long nowMs = deployment.scheduler.getEpochMs();
+        deployment.deploy(application, 0);
+        BiConsumer<String, Long> sendToStage = (value, timeMs) -> {
+            ByteWriter header = new ByteWriter(32);
+            header.writeByte(2);
+            LogicalTime.fromTimestamp(timeMs).writeTo(header);
+            header.writeVarLong(0);
+            header.writeVarLong(0);
+            deployment.cluster.append(new ProducerRecord<>(
+                    STAGE_TOPIC,
+                    receiver,
+                    timeMs,
+                    "key".getBytes(UTF_8),
+                    value.getBytes(UTF_8),
+                    List.of(new RecordHeader("attest.source", header.toByteArray()))));
+        };
+        sendToStage.accept("waiting", nowMs + 600_000);
+        sendToStage.accept("processed", 2L);
+        deployment.cluster.append(
+                new ProducerRecord<>("input", 0, 3L, "other".getBytes(UTF_8), "time".getBytes(UTF_8)));
+        deployment.settle();
+        assertThat(deployment.readValues("output", receiver)).containsExactly("processed");
+
+        deployment.killWorker(0);
+        stage.loseTail(1);
+        sendToStage.accept("replacement", 1L);
+        deployment.deploy(application, 0);
+        deployment.deploy(application, 0);
+
+        assertThat(deployment.readValues("output", receiver)).containsExactly("processed", "replacement");
+    }
 
     @Test
     void versionThatDoesNotOrderTheStageProcessesItsWaitingRecords() {
