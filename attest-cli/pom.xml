@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
+      <artifactId>attest-s3</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.attest</groupId>
       <artifactId>attest-harness</artifactId>
     </dependency>
     <dependency>

@@ -10,6 +10,7 @@ import dev.attest.peer.PeerNetwork;
 import dev.attest.peer.tls.TlsPeerNetwork;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.TransferSettings;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreException;
@@ -38,7 +39,8 @@ record WorkerResources(
         ExecutorService background,
         SplittableRandom random,
         PeerNetwork peers,
-        TransferSettings transferSettings)
+        TransferSettings transferSettings,
+        SnapshotService snapshots)
         implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerResources.class);
     private static final long CLOSE_TIMEOUT_MS = 10_000;
@@ -68,7 +70,8 @@ record WorkerResources(
                     background,
                     random,
                     TlsPeerNetwork.open(config.getPeerSettings()),
-                    config.getTransferSettings());
+                    config.getTransferSettings(),
+                    new SnapshotService(config.getSnapshotSettings()));
         } catch (RuntimeException e) {
             var unused = log.thenAccept(Log::close);
             if (directory != null) {
@@ -81,7 +84,7 @@ record WorkerResources(
 
     WorkerEnvironment createEnvironment(WorkerListener listener, FirstStartOptions firstStart) {
         return new WorkerEnvironment(
-                log, directory, Clock.SYSTEM, random, listener, peers, transferSettings, firstStart);
+                log, directory, Clock.SYSTEM, random, listener, peers, transferSettings, firstStart, snapshots);
     }
 
     @Override
@@ -89,6 +92,7 @@ record WorkerResources(
         try {
             peers.close();
             log.close();
+            snapshots.close();
         } finally {
             closeDirectory();
         }

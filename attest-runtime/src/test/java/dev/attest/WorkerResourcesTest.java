@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
+import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.TransferSettings;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectory;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -23,7 +25,8 @@ class WorkerResourcesTest {
                 Executors.newCachedThreadPool(),
                 new SplittableRandom(1),
                 PeerNetwork.DISABLED,
-                TransferSettings.DEFAULT);
+                TransferSettings.DEFAULT,
+                new SnapshotService(SnapshotSettings.DEFAULT));
         try {
             assertThat(CompletableFuture.runAsync(resources::close, job -> new Thread(job).start()))
                     .succeedsWithin(Duration.ofMinutes(1));

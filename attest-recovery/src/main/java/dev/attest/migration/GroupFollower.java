@@ -133,7 +133,7 @@ final class GroupFollower {
         long[] startOffsets = replay.getStartOffsets();
         for (int partition = 0; partition < offsets.length; partition++) {
             if (offsets[partition] < startOffsets[partition] && !isSourceGroup) {
-                throw new ConfigurationException("The snapshot reflects partition " + partition + " up to offset "
+                throw new ConfigurationException("The dump reflects partition " + partition + " up to offset "
                         + startOffsets[partition] + ", but consumer group " + groupId + " has committed only "
                         + offsets[partition] + ", so results would be lost");
             }

@@ -44,8 +44,8 @@ record RepeatedImportCheck(ApplicationTasks tasks, Applications applications, Li
                 expected.addAll(audit.listFiles());
             } else if (audit != null && !audit.listFiles().isEmpty()) {
                 causes.add(
-                        "The order of the snapshot and the imports of application " + id
-                                + " is unknown. Do not repeat a file that precedes the snapshot: its totals would replace newer ones");
+                        "The order of the dump and the imports of application " + id
+                                + " is unknown. Do not repeat a file that precedes the dump: its totals would replace newer ones");
             }
             if (unknownRows != null) {
                 causes.add("The imports of application " + id + " are not all known: " + unknownRows);

@@ -30,7 +30,7 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
                                 && row.topicId().isEmpty())
                 && positions.stream().anyMatch(row -> row.streamTimeMs() > 0)) {
             throw new ConfigurationException(file + " has no position, as after an export before a cut-over. Pass the"
-                    + " positions of the snapshot that the exported application had imported, or --from-beginning if the rows reflect no record of topic "
+                    + " positions of the dump that the exported application had imported, or --from-beginning if the rows reflect no record of topic "
                     + input.name());
         }
         return positions;
@@ -91,7 +91,7 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
         }
         if (state.equals(HandoverState.HELD)
                 && (position.nextOffset() < retained.start() || position.nextOffset() > retained.end())) {
-            throw new ConfigurationException("The snapshot continues at offset " + position.nextOffset() + " of "
+            throw new ConfigurationException("The dump continues at offset " + position.nextOffset() + " of "
                     + replay.input().getPartition(task) + ", which has the offsets " + retained.start() + " to "
                     + retained.end()
                     + (position.nextOffset() == 0 && position.content() == null
@@ -109,7 +109,7 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
                 && phases.getMaxStreamTimeMs() == 0
                 && !Arrays.equals(replay.getStartOffsets(), logStarts)) {
             throw new ConfigurationException(
-                    "The application has no imported rows; run 'attest import' on the snapshot first");
+                    "The application has no imported rows; run 'attest import' on the dump first");
         }
         if (request.expectedImports() != null) {
             ImportReceipts.requireImportedFiles(
@@ -119,7 +119,7 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
                     replay.tasks().getCluster().getReaderCount());
         } else if (!restore.hasBackup()) {
             throw new ConfigurationException(
-                    "The application has imported no backup, so the files of its snapshot are unknown. Name them all after "
+                    "The application has imported no backup, so the files of its dump are unknown. Name them all after "
                             + CutoverRequest.IMPORTS + ", or pass " + CutoverRequest.NO_IMPORTS + " if it needs none");
         }
     }

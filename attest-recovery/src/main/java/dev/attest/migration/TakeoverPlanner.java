@@ -102,6 +102,6 @@ final class TakeoverPlanner {
                                         task,
                                         offsets[task],
                                         handovers.get(task).endOffset()))),
-                "Let the old system run past the replay, and name its group in --start-from-group; or import the snapshot into a new application");
+                "Let the old system run past the replay, and name its group in --start-from-group; or import the dump into a new application");
     }
 }

@@ -13,12 +13,17 @@ import dev.attest.log.PositionLostException;
 import dev.attest.log.Topics;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Request;
+import dev.attest.runtime.SnapshotSettings;
+import dev.attest.snapshot.SnapshotLoad;
+import dev.attest.snapshot.SnapshotLoadException;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.RebuildStart;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
 import dev.attest.store.engine.TaskInspector;
@@ -52,9 +57,19 @@ public final class ChangelogSource implements AutoCloseable {
     private final String topicName;
     private final String clusterId;
     private final LogDescription.Topic topic;
+    private final String applicationId;
+    private final SnapshotService snapshots;
 
     /** Takes ownership of {@code log}. {@code scheduling} returns the means to wait on the calling thread. */
     public ChangelogSource(Log log, String applicationId, Supplier<BlockingScheduling> scheduling) {
+        this(log, applicationId, scheduling, new SnapshotService(SnapshotSettings.DEFAULT));
+    }
+
+    /** Also takes ownership of {@code snapshots}. */
+    public ChangelogSource(
+            Log log, String applicationId, Supplier<BlockingScheduling> scheduling, SnapshotService snapshots) {
+        this.applicationId = applicationId;
+        this.snapshots = snapshots;
         this.log = log;
         this.scheduling = scheduling;
         topicName = Topics.createInternal(applicationId).getChangelog();
@@ -91,6 +106,22 @@ public final class ChangelogSource implements AutoCloseable {
     /** Lets later reads decode the commits with the schema of a disk's {@code header}, even if the log has lost it. */
     void useSchemaOf(int partition, CommitHeader header) {
         knownHeaders.put(partition, header);
+    }
+
+    SnapshotService getSnapshots() {
+        return snapshots;
+    }
+
+    SnapshotLoad openSnapshotLoad(int partition, SnapshotCatalog catalog, SnapshotLoad.Target target) {
+        return new SnapshotLoad(snapshots, applicationId, catalog, openChangelog(partition), target);
+    }
+
+    /** Returns the offset of the first commit that the state at {@code commit} needs and the changelog should have. */
+    long findFirstCommitOffset(int partition, CommitHeader commit) {
+        long logStart = getOffsets(partition).start();
+        return SnapshotCatalog.findNeeded(commit, logStart) == null
+                ? commit.rebuildStart().offset()
+                : logStart;
     }
 
     public OffsetRange getOffsets(int partition) {
@@ -199,7 +230,7 @@ public final class ChangelogSource implements AutoCloseable {
     }
 
     /**
-     * Returns whether the log has a commit, and an unbroken chain to its last one from the rebuild start.
+     * Returns whether the log has a commit, and an unbroken chain to its last one from the rebuild start or an intact snapshot.
      *
      * @param verifiedCommits the last commits whose chains were read, which can be as large as the state. It adds to them
      */
@@ -216,7 +247,12 @@ public final class ChangelogSource implements AutoCloseable {
             if (verifiedCommits.contains(hash)) {
                 return true;
             }
-            RebuildStart start = last.record().getHeader().rebuildStart();
+            SnapshotCatalog catalog = SnapshotCatalog.findNeeded(last.record().getHeader(), logStart);
+            RebuildStart start =
+                    catalog == null ? last.record().getHeader().rebuildStart() : findSnapshotStart(partition, catalog);
+            if (start == null) {
+                return false;
+            }
             ChainCheck chain = new ChainCheck(changelog.partition(), null);
             AtomicLong firstSequence = new AtomicLong(Long.MAX_VALUE);
             readCommits(partition, Math.min(start.offset(), last.offset()), last.offset() + 1, commit -> {
@@ -231,6 +267,12 @@ public final class ChangelogSource implements AutoCloseable {
         } catch (LogDamageException e) {
             return false;
         }
+    }
+
+    /** Returns null if the snapshots are damaged, and throws {@link SnapshotLoadException} if that is unknown. */
+    private @Nullable RebuildStart findSnapshotStart(int partition, SnapshotCatalog catalog) {
+        SnapshotCatalog.Entry intact = SnapshotLoad.findIntactSnapshot(snapshots, applicationId, catalog, partition);
+        return intact == null || intact.start().offset() < getOffsets(partition).start() ? null : intact.start();
     }
 
     /** Reads from {@code startOffset} up to a recent last stable offset, and at least up to {@code minimumEnd}. */
@@ -288,6 +330,7 @@ public final class ChangelogSource implements AutoCloseable {
 
     @Override
     public void close() {
+        snapshots.close();
         log.close();
     }
 }

@@ -94,7 +94,7 @@ public final class DamagedLog implements AutoCloseable {
         this.environment = environment;
         scheduling = environment.getScheduling();
 
-        source = new ChangelogSource(environment.connect(), environment.getApplicationId(), environment::getScheduling);
+        source = environment.openChangelog();
         Topics internal = Topics.createInternal(environment.getApplicationId());
         if (describeTopics(internal.listAll()).topics().size()
                 < internal.listAll().size()) {

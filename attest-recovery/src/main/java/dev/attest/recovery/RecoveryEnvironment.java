@@ -21,6 +21,9 @@ public interface RecoveryEnvironment {
     /** Returns a new log for reading, which the caller closes. */
     Log connect();
 
+    /** Returns a new source, which the caller closes. */
+    ChangelogSource openChangelog();
+
     /** Returns a new log that can fence and commit, which the caller closes. */
     Log connectForWriting(Topics topics);
 

@@ -11,6 +11,7 @@ import dev.attest.store.CommittedRecord;
 import dev.attest.store.Evidence;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
 import dev.attest.store.TaskStore;
@@ -193,7 +194,7 @@ public final class Reseed {
         if (last == null) {
             return logStart > 0;
         }
-        return (logStart > last.rebuildStart().offset()
+        return (logStart > SnapshotCatalog.findMaxLogStart(last)
                         || (!log.hasNote(partition, HaltNote.RESEEDED)
                                 && (log.findCause(partition) instanceof HaltCause.BrokenChain
                                         || log.hasNote(partition, HaltNote.DIVERGED)))

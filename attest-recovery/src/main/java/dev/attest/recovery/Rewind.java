@@ -13,6 +13,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import dev.attest.store.Timeline;
@@ -138,25 +139,34 @@ record Rewind(
         AtomicReference<@Nullable CommitHeader> previous = new AtomicReference<>();
         AtomicReference<@Nullable Rewind> found = new AtomicReference<>();
         ChangelogSource source = log.getSource();
-        source.readCommits(
-                input.partition(), source.getOffsets(input.partition()).start(), 0, UnreadableRecords.SKIP, commit -> {
-                    CommitHeader header = commit.record().getHeader();
-                    CommitHeader before = previous.getAndSet(header);
-                    Rewind candidate = found.get();
-                    if (before == null || !header.parentHash().equals(before.hash())) {
-                        chainStart.set(new CommitPoint(header, commit.offset()));
-                        found.set(before == null ? findEmptyState(log, input, header, isTarget) : null);
-                    } else if (candidate != null && !candidate.addDistances(before, header)) {
-                        found.set(null);
-                    }
-                    CommitPoint start = Objects.requireNonNull(chainStart.get());
-                    if (header.rebuildStart().sequence() >= start.header().sequence()
-                            && isTarget.test(header.progress(), commit.offset())) {
-                        found.set(createRewind(log, input, commit, header.progress(), start.offset()));
-                    }
-                });
+        long logStart = source.getOffsets(input.partition()).start();
+        source.readCommits(input.partition(), logStart, 0, UnreadableRecords.SKIP, commit -> {
+            CommitHeader header = commit.record().getHeader();
+            CommitHeader before = previous.getAndSet(header);
+            Rewind candidate = found.get();
+            if (before == null || !header.parentHash().equals(before.hash())) {
+                chainStart.set(new CommitPoint(header, commit.offset()));
+                found.set(before == null ? findEmptyState(log, input, header, isTarget) : null);
+            } else if (candidate != null && !candidate.addDistances(before, header)) {
+                found.set(null);
+            }
+            CommitPoint start = Objects.requireNonNull(chainStart.get());
+            if (findFirstSequence(header, logStart) >= start.header().sequence()
+                    && isTarget.test(header.progress(), commit.offset())) {
+                found.set(createRewind(log, input, commit, header.progress(), start.offset()));
+            }
+        });
         Rewind rewind = found.get();
         return rewind == null || rewind.dropsLostRecords(Objects.requireNonNull(previous.get())) ? null : rewind;
+    }
+
+    /** Returns the commit from which a rebuild of {@code commit} reads the changelog. */
+    private static long findFirstSequence(CommitHeader commit, long logStart) {
+        SnapshotCatalog catalog = SnapshotCatalog.findNeeded(commit, logStart);
+        return (catalog == null
+                        ? commit.rebuildStart()
+                        : Objects.requireNonNull(catalog.findLatest()).start())
+                .sequence();
     }
 
     private static Rewind createRewind(
@@ -307,7 +317,7 @@ record Rewind(
     void commitState(CommitHeader last, InputProgress next) {
         int partition = input.partition();
         log.getEnvironment().useScratchDirectory(directory -> {
-            try (TaskStore store = directory.openTask(log.getSource().getIdentity(partition))) {
+            try (TaskStore store = StateRebuild.openStart(log.getSource(), partition, directory, target)) {
                 if (target != null) {
                     rebuildState(store, target);
                 }
@@ -326,7 +336,10 @@ record Rewind(
     private void rebuildState(TaskStore store, CommittedRecord end) {
         ChangelogSource source = log.getSource();
         int partition = input.partition();
-        long firstSequence = end.record().getHeader().rebuildStart().sequence();
+        CommitPoint snapshot = store.getLastCommit();
+        long firstSequence = snapshot != null
+                ? snapshot.header().sequence()
+                : end.record().getHeader().rebuildStart().sequence();
         var replay = new ScratchReplay(
                 store,
                 source.openChangelog(partition).partition(),

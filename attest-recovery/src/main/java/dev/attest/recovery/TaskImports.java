@@ -147,7 +147,7 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
         log.getSource()
                 .readCommits(
                         partition.partition(),
-                        last.rebuildStart().offset(),
+                        log.getSource().findFirstCommitOffset(partition.partition(), last),
                         0,
                         ChangelogSource.UnreadableRecords.SKIP,
                         commit -> Optional.ofNullable(format.openingReader()

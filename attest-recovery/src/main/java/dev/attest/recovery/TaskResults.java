@@ -188,7 +188,7 @@ record TaskResults(
         log.getSource()
                 .readCommits(
                         output.partition(),
-                        last.rebuildStart().offset(),
+                        log.getSource().findFirstCommitOffset(output.partition(), last),
                         0,
                         ChangelogSource.UnreadableRecords.SKIP,
                         action);

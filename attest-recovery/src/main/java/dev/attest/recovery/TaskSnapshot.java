@@ -1,10 +1,8 @@
 package dev.attest.recovery;
 
-import dev.attest.changelog.Changelog;
 import dev.attest.execution.EpochCorrection;
 import dev.attest.log.PositionLostException;
 import dev.attest.protocol.ScratchReplay;
-import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
@@ -23,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The verified state of one task at its last confirmed commit, rebuilt from the changelog into temporary files. */
+/** The verified state of one task at its last confirmed commit, rebuilt from the changelog and its snapshots into temporary files. */
 public final class TaskSnapshot implements AutoCloseable {
     private static final int RECORD_BYTES = 256 << 10;
     private static final int MAX_ATTEMPT_COUNT = 3;
@@ -38,9 +36,15 @@ public final class TaskSnapshot implements AutoCloseable {
     public static TaskSnapshot rebuildTask(
             ChangelogSource source, int partition, StateDirectory scratch, List<StoreDefinition> definitions) {
         for (int attemptCount = 1; ; attemptCount++) {
-            TaskSnapshot snapshot = new TaskSnapshot(scratch.openTask(source.getIdentity(partition)));
+            long logStart = source.getOffsets(partition).start();
+            CommittedRecord last = source.findConfirmedCommit(partition);
+            source.openChangelog(partition)
+                    .checkLogStart(logStart, last == null ? null : last.record().getHeader());
+            TaskSnapshot snapshot = new TaskSnapshot(StateRebuild.openStart(source, partition, scratch, last));
             try {
-                snapshot.replayChangelog(source, partition, definitions);
+                if (last != null) {
+                    snapshot.replayChangelog(source, partition, last, definitions);
+                }
                 return snapshot;
             } catch (RuntimeException e) {
                 snapshot.close();
@@ -98,15 +102,11 @@ public final class TaskSnapshot implements AutoCloseable {
         }
     }
 
-    private void replayChangelog(ChangelogSource source, int partition, List<StoreDefinition> definitions) {
-        Changelog changelog = source.openChangelog(partition);
-        long logStart = source.getOffsets(partition).start();
-        CommittedRecord last = source.findConfirmedCommit(partition);
-        changelog.checkLogStart(logStart, last == null ? null : last.record().getHeader());
-        if (last != null) {
-            ScratchReplay replay = new ScratchReplay(store, changelog.partition(), last, new BlockingScheduling());
-            source.readCommits(partition, replay.getStartOffset(), last.offset() + 1, replay::applyCommit);
-            replay.verifyState(definitions);
-        }
+    private void replayChangelog(
+            ChangelogSource source, int partition, CommittedRecord last, List<StoreDefinition> definitions) {
+        ScratchReplay replay =
+                new ScratchReplay(store, source.openChangelog(partition).partition(), last, source.getScheduling());
+        source.readCommits(partition, replay.getStartOffset(), last.offset() + 1, replay::applyCommit);
+        replay.verifyState(definitions);
     }
 }

@@ -76,9 +76,9 @@ public final class RebuildStartSearch implements AutoCloseable {
     /** Returns the snapshots to start from if the log has lost the rebuild start, after {@link #pollLastCommit} has returned true. */
     public @Nullable SnapshotCatalog findNeededSnapshots() {
         CommitHeader last = getLastCommit();
-        return last != null && getOffsets().start() > last.rebuildStart().offset()
-                ? SnapshotCatalog.fromCommit(last)
-                : null;
+        return last == null
+                ? null
+                : SnapshotCatalog.findNeeded(last, getOffsets().start());
     }
 
     /** Returns the whole record of {@link #getLastCommit}. */

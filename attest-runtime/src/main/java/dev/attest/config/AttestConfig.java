@@ -6,12 +6,15 @@ import static org.apache.kafka.common.config.ConfigDef.Importance.MEDIUM;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 import static org.apache.kafka.common.config.ConfigDef.Range.atLeast;
 import static org.apache.kafka.common.config.ConfigDef.Range.between;
+import static org.apache.kafka.common.config.ConfigDef.Type.BOOLEAN;
 import static org.apache.kafka.common.config.ConfigDef.Type.INT;
 import static org.apache.kafka.common.config.ConfigDef.Type.LIST;
 import static org.apache.kafka.common.config.ConfigDef.Type.LONG;
 import static org.apache.kafka.common.config.ConfigDef.Type.STRING;
 
 import dev.attest.log.kafka.KafkaConfig;
+import dev.attest.objectstore.ObjectStores;
+import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
@@ -58,6 +61,11 @@ public final class AttestConfig implements KafkaConfig {
     public static final String PEER_ADVERTISED_PORT = "peer.advertised.port";
     public static final String TRANSFER_BYTES_PER_SECOND = "transfer.bytes.per.second";
     public static final String TRANSFER_MIN_BYTES = "transfer.min.bytes";
+
+    public static final String SNAPSHOT_STORE = "snapshot.store";
+    public static final String SNAPSHOT_DIRECTORY_SHARED = "snapshot.directory.shared";
+    public static final String SNAPSHOT_INTERVAL_MS = "snapshot.interval.ms";
+    public static final String SNAPSHOT_RETENTION_MS = "snapshot.retention.ms";
 
     private static final String EXACTLY_ONCE = "exactly_once_v2";
 
@@ -191,6 +199,32 @@ public final class AttestConfig implements KafkaConfig {
                     LOW,
                     "The least state of a task that this worker requests as files. It rebuilds smaller copies from the changelog.")
             .define(
+                    SNAPSHOT_STORE,
+                    STRING,
+                    "",
+                    MEDIUM,
+                    "Where the worker keeps snapshots: s3://bucket/prefix or file:///directory. Empty takes none.")
+            .define(
+                    SNAPSHOT_DIRECTORY_SHARED,
+                    BOOLEAN,
+                    false,
+                    LOW,
+                    "States that a directory store is durable, and the same for all workers. Only then is the changelog truncated behind it.")
+            .define(
+                    SNAPSHOT_INTERVAL_MS,
+                    LONG,
+                    SnapshotSettings.DEFAULT.intervalMs(),
+                    atLeast(1_000),
+                    LOW,
+                    "The time between the snapshots of a task.")
+            .define(
+                    SNAPSHOT_RETENTION_MS,
+                    LONG,
+                    SnapshotSettings.DEFAULT.retentionMs(),
+                    atLeast(0),
+                    LOW,
+                    "How long a snapshot is kept after two later ones were taken. At least the truncation delay applies.")
+            .define(
                     PEER_PORT,
                     INT,
                     0,
@@ -235,6 +269,7 @@ public final class AttestConfig implements KafkaConfig {
         }
 
         requireTwoIntervals(PROGRESS_TIMEOUT_MS, COMMIT_INTERVAL_MS);
+        var unused = getSnapshotSettings();
     }
 
     /**
@@ -352,6 +387,19 @@ public final class AttestConfig implements KafkaConfig {
 
     public TransferSettings getTransferSettings() {
         return new TransferSettings(values.getLong(TRANSFER_BYTES_PER_SECOND), values.getLong(TRANSFER_MIN_BYTES));
+    }
+
+    public SnapshotSettings getSnapshotSettings() {
+        String store = values.getString(SNAPSHOT_STORE);
+        try {
+            return new SnapshotSettings(
+                    store.isEmpty() ? null : ObjectStores.parseUri(store),
+                    values.getBoolean(SNAPSHOT_DIRECTORY_SHARED),
+                    values.getLong(SNAPSHOT_INTERVAL_MS),
+                    values.getLong(SNAPSHOT_RETENTION_MS));
+        } catch (IllegalArgumentException e) {
+            throw new ConfigurationException("Invalid " + SNAPSHOT_STORE + ": " + e.getMessage(), e);
+        }
     }
 
     /** Returns the user's settings for {@code scope}, without prefix. They include secrets. */

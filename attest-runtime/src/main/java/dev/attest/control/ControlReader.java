@@ -266,7 +266,7 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
-    public @Nullable Logged<ControlRecord.SnapshotRequest> findSnapshotRequest() {
+    public ControlRecord.@Nullable SnapshotRequest findSnapshotRequest() {
         return visible.findSnapshotRequest();
     }
 

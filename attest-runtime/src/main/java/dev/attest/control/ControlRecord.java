@@ -238,7 +238,7 @@ public sealed interface ControlRecord {
      *
      * @param isDeep whether the owners read every object again that they reuse
      */
-    record SnapshotRequest(boolean isDeep) implements ControlRecord {}
+    record SnapshotRequest(UUID id, boolean isDeep) implements ControlRecord {}
 
     /** A record of another release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}

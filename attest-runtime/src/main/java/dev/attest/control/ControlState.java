@@ -53,7 +53,7 @@ public final class ControlState implements ControlView {
     private volatile @Nullable String readError;
     private volatile FeatureLevel featureLevel = FeatureLevel.LEVEL_1;
     private volatile boolean isLevelHeld;
-    private volatile @Nullable Logged<ControlRecord.SnapshotRequest> snapshotRequest;
+    private volatile ControlRecord.@Nullable SnapshotRequest snapshotRequest;
     private volatile @Nullable Agreement agreement;
     private volatile long position;
     private volatile int leaderEpoch;
@@ -209,7 +209,7 @@ public final class ControlState implements ControlView {
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.SnapshotRequest request) {
-            snapshotRequest = isLive ? new Logged<>(request, logged.offset()) : null;
+            snapshotRequest = isLive ? request : null;
         } else if (record instanceof ControlRecord.CommitSupplement supplement) {
             supplements.compute(supplement.partition(), (partition, previous) -> isLive ? supplement : null);
         } else if (record instanceof ControlRecord.ConfirmedPosition confirmed) {
@@ -286,7 +286,7 @@ public final class ControlState implements ControlView {
     }
 
     @Override
-    public @Nullable Logged<ControlRecord.SnapshotRequest> findSnapshotRequest() {
+    public ControlRecord.@Nullable SnapshotRequest findSnapshotRequest() {
         return snapshotRequest;
     }
 

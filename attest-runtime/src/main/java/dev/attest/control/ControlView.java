@@ -79,7 +79,7 @@ public interface ControlView {
         return List.of();
     }
 
-    default @Nullable Logged<ControlRecord.SnapshotRequest> findSnapshotRequest() {
+    default ControlRecord.@Nullable SnapshotRequest findSnapshotRequest() {
         return null;
     }
 

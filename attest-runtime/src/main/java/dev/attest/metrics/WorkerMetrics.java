@@ -58,6 +58,7 @@ public final class WorkerMetrics implements WorkerListener {
     private final Counter delayedCount;
     private final Map<Integer, List<Meter>> taskMeters = new ConcurrentHashMap<>();
     private final Set<Integer> wipedPartitions = ConcurrentHashMap.newKeySet();
+    private final SnapshotMetrics snapshots;
     private @Nullable Supplier<WorkerStatus> statusSource;
     private Map<Integer, CopyReport> copies = Map.of();
     private Map<String, Traffic> traffic = Map.of();
@@ -65,6 +66,7 @@ public final class WorkerMetrics implements WorkerListener {
 
     public WorkerMetrics(MeterRegistry registry) {
         this.registry = registry;
+        snapshots = new SnapshotMetrics(registry);
         commitLatency = Timer.builder("attest.commit.latency")
                 .publishPercentileHistogram()
                 .maximumExpectedValue(Duration.ofSeconds(10))
@@ -143,6 +145,9 @@ public final class WorkerMetrics implements WorkerListener {
         } else {
             taskMeters.computeIfAbsent(partition, this::registerTaskMeters);
         }
+        if (from == PhaseName.RUNNING) {
+            snapshots.removeTask(partition);
+        }
         if (to == PhaseName.STANDBY) {
             wipedPartitions.remove(partition);
         }
@@ -167,6 +172,26 @@ public final class WorkerMetrics implements WorkerListener {
     @Override
     public void onTransferEnd(int partition, boolean isPublished) {
         getTransferCounter(isPublished).increment();
+    }
+
+    @Override
+    public void onSnapshotTaken(int partition, long uploadedBytes) {
+        snapshots.recordSnapshot(uploadedBytes);
+    }
+
+    @Override
+    public void onSnapshotFailure(int partition) {
+        snapshots.recordFailure();
+    }
+
+    @Override
+    public void onSnapshotLoad(int partition, boolean isPublished) {
+        snapshots.recordLoad(isPublished);
+    }
+
+    @Override
+    public void onSnapshotStatus(int partition, long ageMs, long changelogBytes) {
+        snapshots.updateTask(partition, ageMs, changelogBytes);
     }
 
     private Counter getTransferCounter(boolean isPublished) {

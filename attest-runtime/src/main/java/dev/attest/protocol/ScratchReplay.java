@@ -18,20 +18,28 @@ public final class ScratchReplay {
     private final ChainCheck chain;
     private final CommittedRecord target;
     private final BlockingScheduling scheduling;
+    private final long startOffset;
 
-    /** {@code store} is empty. */
+    /** {@code store} is empty, or has an ancestor of {@code target}. */
     public ScratchReplay(
             TaskStore store, TopicPartition changelog, CommittedRecord target, BlockingScheduling scheduling) {
         this.store = store;
         this.target = target;
         this.scheduling = scheduling;
-        chain = new ChainCheck(changelog, null);
-        store.planRebuild(target.record());
+        CommitPoint start = store.getLastCommit();
+        chain = new ChainCheck(changelog, start);
+        if (start == null) {
+            store.planRebuild(target.record());
+        }
+        startOffset = start != null
+                ? start.offset()
+                : Math.min(
+                        target.offset(),
+                        target.record().getHeader().rebuildStart().offset());
     }
 
     public long getStartOffset() {
-        return Math.min(
-                target.offset(), target.record().getHeader().rebuildStart().offset());
+        return startOffset;
     }
 
     /** Applies the next commit from {@link #getStartOffset} on, unless it follows the target. */

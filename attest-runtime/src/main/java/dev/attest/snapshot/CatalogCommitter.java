@@ -1,5 +1,6 @@
 package dev.attest.snapshot;
 
+import dev.attest.control.ControlRecord.SnapshotRequest;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
@@ -7,6 +8,7 @@ import dev.attest.store.TaskStore;
 import dev.attest.store.io.TaggedFields;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the {@link SnapshotCatalog} into the commits of one owner. Without a change, they inherit it like any field. */
@@ -25,10 +27,7 @@ public final class CatalogCommitter {
         catalog = SnapshotCatalog.fromCommit(last == null ? null : last.header());
         if (catalog != null && !catalog.location().changelogId().equals(changelogId)) {
             // The commit was mirrored, so the offsets are those of another topic.
-            commitCatalog(new SnapshotCatalog(
-                    new SnapshotCatalog.Location(catalog.location().uri(), changelogId, false),
-                    List.of(),
-                    SnapshotCatalog.Response.NONE));
+            commitCatalog(createEmptyCatalog());
         }
     }
 
@@ -46,6 +45,24 @@ public final class CatalogCommitter {
         catalog = next;
         fields = InputProgress.INITIAL.withField(SnapshotCatalog.FIELD, next).fields();
         needsCommit = true;
+    }
+
+    boolean isUnanswered(@Nullable SnapshotRequest request) {
+        return request != null
+                && (catalog == null || !catalog.response().requestId().equals(request.id()));
+    }
+
+    /** Responds with {@code reason}, unless {@code request} is null or has a response. */
+    public void refuseRequest(@Nullable SnapshotRequest request, Supplier<String> reason) {
+        if (request != null && isUnanswered(request)) {
+            commitCatalog((catalog == null ? createEmptyCatalog() : catalog)
+                    .withResponse(new SnapshotCatalog.Response(request.id(), reason.get())));
+        }
+    }
+
+    private SnapshotCatalog createEmptyCatalog() {
+        return new SnapshotCatalog(
+                new SnapshotCatalog.Location("", changelogId, false), List.of(), SnapshotCatalog.Response.NONE);
     }
 
     public boolean needsCommit() {

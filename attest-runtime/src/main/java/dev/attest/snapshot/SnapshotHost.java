@@ -1,7 +1,6 @@
 package dev.attest.snapshot;
 
 import dev.attest.control.ControlRecord.SnapshotRequest;
-import dev.attest.control.Logged;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ public interface SnapshotHost {
     UUID createId();
 
     @Nullable
-    Logged<SnapshotRequest> findRequest();
+    SnapshotRequest findRequest();
 
     /** Returns whether running tasks are behind. Thread-safe. */
     boolean isOverloaded();

@@ -13,6 +13,7 @@ import dev.attest.store.SnapshotCatalog.Entry;
 import dev.attest.store.StoreException;
 import dev.attest.store.TransferProgress;
 import dev.attest.store.engine.TaskInspector;
+import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ public final class SnapshotLoad implements AutoCloseable {
     private final Changelog changelog;
     private final Scheduling scheduling;
     private final Target target;
-    private final Deque<Candidate> candidates = new ArrayDeque<>();
+    private final Deque<Candidate> candidates;
     private final List<String> failures = new ArrayList<>();
     private Job job;
     private @Nullable CompletableFuture<Located> search;
@@ -63,7 +64,6 @@ public final class SnapshotLoad implements AutoCloseable {
     private long lookupDeadlineMs;
     private boolean hasPermit;
 
-    /** It tries the configured store before the recorded one, so that a store can be moved, or mounted elsewhere. */
     public SnapshotLoad(
             SnapshotService service,
             String applicationId,
@@ -77,6 +77,12 @@ public final class SnapshotLoad implements AutoCloseable {
         this.target = target;
         scheduling = changelog.scheduling();
         job = service.createJob();
+        candidates = listCandidates(service, catalog);
+    }
+
+    /** The configured store precedes the recorded one, so that a store can be moved, or mounted elsewhere. */
+    private static Deque<Candidate> listCandidates(SnapshotService service, SnapshotCatalog catalog) {
+        Deque<Candidate> candidates = new ArrayDeque<>();
         for (Entry entry : catalog.snapshots()) {
             Stream.concat(
                             Stream.of(URI.create(catalog.location().uri())),
@@ -84,6 +90,34 @@ public final class SnapshotLoad implements AutoCloseable {
                     .distinct()
                     .forEach(uri -> candidates.addFirst(new Candidate(uri, entry)));
         }
+        return candidates;
+    }
+
+    /**
+     * Returns the latest snapshot all of whose objects have their hashes, or null if each is damaged. Blocks.
+     *
+     * @throws SnapshotLoadException if it finds none, and a store cannot be read
+     */
+    public static @Nullable Entry findIntactSnapshot(
+            SnapshotService service, String applicationId, SnapshotCatalog catalog, int partition) {
+        String failure = null;
+        for (Candidate candidate : listCandidates(service, catalog)) {
+            TaskObjects objects = service.openTask(
+                    candidate.uri(), applicationId, catalog.location().changelogId(), partition);
+            try {
+                for (SnapshotManifest.StoredFile file :
+                        objects.readManifest(candidate.entry()).listFiles()) {
+                    objects.verifyFile(file);
+                }
+                return candidate.entry();
+            } catch (IOException e) {
+                failure = e instanceof SnapshotDamageException ? failure : Job.describeFailure(e);
+            }
+        }
+        if (failure != null) {
+            throw new SnapshotLoadException("cannot read the snapshots of task " + partition + ": " + failure);
+        }
+        return null;
     }
 
     /** Returns whether a snapshot is published. Throws {@link SnapshotLoadException} once all have failed. */
@@ -139,7 +173,9 @@ public final class SnapshotLoad implements AutoCloseable {
 
     private boolean pollLookup(SnapshotManifest manifest) {
         if (lookup == null) {
-            lookup = new CommitLookup(changelog, TaskInspector.readCommit(manifest.checkpoint()));
+            lookup = new CommitLookup(
+                    changelog,
+                    TaskInspector.summarizeManifest(manifest.checkpoint()).commit());
             lookupDeadlineMs = scheduling.getNowMs() + LOOKUP_TIMEOUT_MS;
         }
         if (logged == null && (logged = lookup.poll()) == null && scheduling.hasReached(lookupDeadlineMs)) {
@@ -165,6 +201,11 @@ public final class SnapshotLoad implements AutoCloseable {
                             List.of(candidate.entry()),
                             entry -> located.objects().writeEntry(ObjectKind.SUSPECTED, entry));
         }
+    }
+
+    /** Returns whether the load waits for those of other tasks. */
+    public boolean isQueued() {
+        return logged != null && receiver == null;
     }
 
     /** Returns whether the target's receiver is open. */

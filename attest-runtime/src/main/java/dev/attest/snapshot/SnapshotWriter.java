@@ -4,7 +4,6 @@ import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitLookup;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlRecord.SnapshotRequest;
-import dev.attest.control.Logged;
 import dev.attest.log.LogException;
 import dev.attest.objectstore.ObjectStores;
 import dev.attest.runtime.Backoff;
@@ -78,7 +77,7 @@ public final class SnapshotWriter implements AutoCloseable {
     private SnapshotUpload.@Nullable Result uploaded;
 
     /** The request that the current snapshot, or the last one until it is confirmed, serves. */
-    private @Nullable Logged<SnapshotRequest> request;
+    private @Nullable SnapshotRequest request;
 
     private long minSequence;
     private long commitOffset;
@@ -137,7 +136,7 @@ public final class SnapshotWriter implements AutoCloseable {
     }
 
     /**
-     * Does a bounded amount of work. The task has a commit.
+     * Does a bounded amount of work.
      *
      * @throws CorruptionException if the local files contradict their commit
      */
@@ -159,12 +158,16 @@ public final class SnapshotWriter implements AutoCloseable {
             return;
         }
         nextStartMs = scheduling.getNowMs() + POLL_INTERVAL_MS;
-        Logged<SnapshotRequest> latestRequest = host.findRequest();
-        boolean isRequested = latestRequest != null
-                && latestRequest.offset() != getCatalog().response().requestOffset();
-        if (isDamaged || isScheduled() || (isRequested && request == null)) {
+        SnapshotRequest latestRequest = host.findRequest();
+        boolean isRequested = committer.isUnanswered(latestRequest);
+        if (isDamaged || isScheduled() || isRequested) {
             request = isRequested ? latestRequest : null;
-            timeMs = host.getEpochMs();
+            if (wouldUncoverChangelog()) {
+                fail("the changelog can depend on the snapshots in "
+                        + getCatalog().location().uri()
+                        + ", so this worker needs snapshot.directory.shared=true to replace them");
+                return;
+            }
             minSequence = 0;
             committer.commitCatalog(getCatalog());
             step = Step.CHECKPOINT;
@@ -174,10 +177,17 @@ public final class SnapshotWriter implements AutoCloseable {
         }
     }
 
-    /** The first commit of a snapshot shows the tools that a worker has a store. */
     private SnapshotCatalog getCatalog() {
         return Objects.requireNonNullElseGet(
                 committer.getCatalog(), () -> new SnapshotCatalog(location, List.of(), Response.NONE));
+    }
+
+    private boolean wouldUncoverChangelog() {
+        CommitPoint last = store.getLastCommit();
+        return !location.isShared()
+                && last != null
+                && SnapshotCatalog.findMaxLogStart(last.header())
+                        > last.header().rebuildStart().offset();
     }
 
     /** The tasks take their snapshots one after another, each at its own phase of the interval. */
@@ -279,7 +289,7 @@ public final class SnapshotWriter implements AutoCloseable {
                 timeMs,
                 // A truncation finds its offset among the retained snapshots.
                 Math.max(settings.retentionMs(), host.getTruncationDelayMs()),
-                isDamaged || (request != null && request.value().isDeep()),
+                isDamaged || (request != null && request.isDeep()),
                 host::isOverloaded);
         awaitStep(Step.UPLOAD, new SnapshotUpload(objects, source, unnamedFiles).start(job), result -> {
             releaseCheckpoint();
@@ -348,14 +358,21 @@ public final class SnapshotWriter implements AutoCloseable {
     }
 
     private void reportFailure(String reason) {
-        LOGGER.warn(
-                "Task {}: the step {} of its snapshots in {} failed: {}", getPartition(), step, location.uri(), reason);
+        LOGGER.warn("Task {}: cannot {} in {}: {}", getPartition(), describeStep(), location.uri(), reason);
         host.onFailure();
+    }
+
+    private String describeStep() {
+        return switch (step) {
+            case CHECK, CONFIRM -> "confirm its snapshots";
+            case DELETE -> "delete unused objects";
+            default -> "take a snapshot";
+        };
     }
 
     private void answerRequest(String failure) {
         if (request != null) {
-            committer.commitCatalog(getCatalog().withResponse(new Response(request.offset(), failure)));
+            committer.commitCatalog(getCatalog().withResponse(new Response(request.id(), failure)));
             request = null;
         }
     }

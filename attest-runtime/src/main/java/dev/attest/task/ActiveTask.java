@@ -235,7 +235,7 @@ final class ActiveTask implements Participant {
     }
 
     private void readChangelog() {
-        snapshots.advance(!chainMonitor.isReading() && !migration.isReading(), repair.getLogStart());
+        snapshots.advance(!chainMonitor.isReading() && !migration.isReading(), hasCaughtUp, repair.getLogStart());
         if (snapshots.isReading()) {
             return;
         }

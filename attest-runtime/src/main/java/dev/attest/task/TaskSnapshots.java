@@ -4,7 +4,6 @@ import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.Truncator;
 import dev.attest.control.ControlRecord.SnapshotRequest;
-import dev.attest.control.Logged;
 import dev.attest.snapshot.CatalogCommitter;
 import dev.attest.snapshot.SnapshotHost;
 import dev.attest.snapshot.SnapshotWriter;
@@ -77,20 +76,29 @@ final class TaskSnapshots implements SnapshotHost, AutoCloseable {
         committedBytes += byteCount;
     }
 
-    /** {@code logStart} is a recent start of the changelog. */
-    void advance(boolean isCursorFree, long logStart) {
-        if (writer == null) {
+    /**
+     * @param hasCaughtUp whether the task has found its first input positions, without which it makes no first commit
+     * @param logStart a recent start of the changelog
+     */
+    void advance(boolean isCursorFree, boolean hasCaughtUp, long logStart) {
+        if (writer == null && findRequest() == null) {
             return;
         }
         CommitPoint last = store.getLastCommit();
-        if (last == null || !context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+        if ((last == null && !hasCaughtUp)
+                || !context.ownership().control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+            return;
+        }
+        if (writer == null) {
+            committer.refuseRequest(
+                    findRequest(), () -> "its owner, " + context.settings().workerName() + ", has no snapshot.store");
             return;
         }
         writer.advance(isCursorFree);
         if (permittedOffset > 0) {
             truncateLog();
         }
-        if (host.getNowMs() >= nextReportMs && committer.isCommitted()) {
+        if (last != null && host.getNowMs() >= nextReportMs && committer.isCommitted()) {
             nextReportMs = host.getNowMs() + REPORT_INTERVAL_MS;
             reportStatus(last.offset(), Math.max(logStart, truncatedOffset));
         }
@@ -168,7 +176,7 @@ final class TaskSnapshots implements SnapshotHost, AutoCloseable {
     }
 
     @Override
-    public @Nullable Logged<SnapshotRequest> findRequest() {
+    public @Nullable SnapshotRequest findRequest() {
         return context.ownership().control().findSnapshotRequest();
     }
 

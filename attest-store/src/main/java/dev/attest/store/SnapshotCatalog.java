@@ -32,11 +32,10 @@ public record SnapshotCatalog(Location location, List<Entry> snapshots, Response
     /**
      * The outcome of the last request for a snapshot.
      *
-     * @param requestOffset the request's offset in the control topic
      * @param failure why no snapshot was taken, or empty
      */
-    public record Response(long requestOffset, String failure) {
-        public static final Response NONE = new Response(-1, "");
+    public record Response(UUID requestId, String failure) {
+        public static final Response NONE = new Response(new UUID(0, 0), "");
     }
 
     public static @Nullable SnapshotCatalog fromCommit(@Nullable CommitHeader commit) {
@@ -56,6 +55,13 @@ public record SnapshotCatalog(Location location, List<Entry> snapshots, Response
         return listSharedStarts(commit).stream()
                 .mapToLong(RebuildStart::offset)
                 .reduce(commit.rebuildStart().offset(), Math::max);
+    }
+
+    /** Returns the catalog of {@code commit} if an empty copy needs one of its snapshots to reach it from {@code logStart}, and can. */
+    public static @Nullable SnapshotCatalog findNeeded(CommitHeader commit, long logStart) {
+        return logStart > commit.rebuildStart().offset() && logStart <= findMaxLogStart(commit)
+                ? fromCommit(commit)
+                : null;
     }
 
     /** Returns the first commit that no truncation up to {@code commit} has deleted. */

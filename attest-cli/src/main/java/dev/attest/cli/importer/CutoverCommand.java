@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 /** {@code attest cutover}. */
 @Command(
         name = "cutover",
-        description = "Starts an application that waits with --await-cutover at the positions of an imported snapshot.",
+        description = "Starts an application that waits with --await-cutover at the positions of an imported dump.",
         footer = {
             "",
             "With --start-from-group, the tasks follow that group without writing results. Once they have caught up and the old system has stopped, the command fences the group, and results continue exactly at its committed offsets. It can be run again after an interruption."
@@ -39,7 +39,7 @@ public final class CutoverCommand implements Callable<Integer> {
     @Option(names = "--input", paramLabel = "TOPIC", description = "Default: ${DEFAULT-VALUE}.")
     String inputTopic = "payments";
 
-    @Option(names = "--positions", paramLabel = "FILE", description = "The snapshot's positions.csv.")
+    @Option(names = "--positions", paramLabel = "FILE", description = "The dump's positions.csv.")
     @Nullable
     Path positionsFile;
 
@@ -50,7 +50,7 @@ public final class CutoverCommand implements Callable<Integer> {
     @Option(
             names = "--old-system-stopped",
             description =
-                    "Confirms that the old system has stopped for good. Without --start-from-group, results then start at the snapshot's positions.")
+                    "Confirms that the old system has stopped for good. Without --start-from-group, results then start at the dump's positions.")
     boolean isOldSystemStopped;
 
     @Option(
@@ -103,7 +103,7 @@ public final class CutoverCommand implements Callable<Integer> {
 
     @Option(
             names = "--from-beginning",
-            description = "Starts at offset 0 of a new input topic, which the snapshot does not reflect.")
+            description = "Starts at offset 0 of a new input topic, which the dump does not reflect.")
     boolean isFromBeginning;
 
     @Option(

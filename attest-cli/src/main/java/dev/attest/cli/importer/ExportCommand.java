@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
                 "Writes the payment IDs and totals as files for 'attest import', and the input positions that they reflect.",
         footer = {
             "",
-            "It reads only Kafka, so the workers can be running or stopped. Each task is exported at one commit, and compared with that commit's digests."
+            "It reads only Kafka and the snapshot store, so the workers can be running or stopped. Each task is exported at one commit, and compared with that commit's digests."
         })
 public final class ExportCommand implements Callable<Integer> {
 

@@ -10,8 +10,10 @@ import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.TopicView;
+import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Clock;
+import dev.attest.snapshot.SnapshotService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,6 +76,15 @@ public class KafkaCluster implements Cluster, AutoCloseable {
     @Override
     public Log openLog(String applicationId) {
         return KafkaLog.connect(config, applicationId);
+    }
+
+    @Override
+    public ChangelogSource openChangelog(String applicationId) {
+        return new ChangelogSource(
+                openLog(applicationId),
+                applicationId,
+                this::getScheduling,
+                new SnapshotService(config.getSnapshotSettings()));
     }
 
     @Override

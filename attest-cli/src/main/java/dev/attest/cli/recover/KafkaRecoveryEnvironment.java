@@ -1,6 +1,7 @@
 package dev.attest.cli.recover;
 
 import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.ScratchDirectory;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.KafkaScope;
@@ -11,25 +12,21 @@ import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
+import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.ImportFormat;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Clock;
-import dev.attest.store.StateDirectories;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectory;
-import dev.attest.store.StoreOptions;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.io.LocalFileSystem;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -41,11 +38,10 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.utils.Utils;
 
 /** Runs the recovery actions on a Kafka cluster and the local file system. */
-final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
-    private static final long MEMORY_BUDGET_BYTES = 256 << 20;
+public final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
+
     private static final int BROKER_SETTINGS_TIMEOUT_MS = 15_000;
 
     /** Kafka's default of {@code transaction.max.timeout.ms}. */
@@ -57,7 +53,7 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
     private final RandomGenerator random = new SecureRandom();
     private final FileSystem fileSystem = new LocalFileSystem();
 
-    KafkaRecoveryEnvironment(ConnectionOptions connection) {
+    public KafkaRecoveryEnvironment(ConnectionOptions connection) {
         this.connection = connection;
         config = connection.createConfig();
     }
@@ -70,6 +66,12 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
     @Override
     public Log connect() {
         return KafkaLog.connect(config, getApplicationId());
+    }
+
+    @Override
+    public ChangelogSource openChangelog() {
+        return new ChangelogSource(
+                connect(), getApplicationId(), this::getScheduling, new SnapshotService(config.getSnapshotSettings()));
     }
 
     @Override
@@ -125,11 +127,9 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
         return fileSystem;
     }
 
-    /** Background jobs run on daemon threads. */
     @Override
     public StateDirectory lockDirectory(Path path) {
-        return StateDirectories.open(
-                fileSystem, path, StoreOptions.forMemoryBudget(MEMORY_BUDGET_BYTES), ForkJoinPool.commonPool(), random);
+        return ScratchDirectory.lockDirectory(path);
     }
 
     @Override
@@ -190,15 +190,9 @@ final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
 
     @Override
     public void useScratchDirectory(Consumer<StateDirectory> action) {
-        try {
-            Path path = Files.createTempDirectory("attest-recover-");
-            try (StateDirectory directory = lockDirectory(path)) {
-                action.accept(directory);
-            } finally {
-                Utils.delete(path.toFile());
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        try (ScratchDirectory scratch = ScratchDirectory.create();
+                StateDirectory directory = lockDirectory(scratch.path())) {
+            action.accept(directory);
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.attest.changelog.Changelog;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
+import dev.attest.cli.ScratchDirectory;
 import dev.attest.cli.TotalsJson;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.Agreement;
@@ -20,8 +21,11 @@ import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.TaskSnapshot;
 import dev.attest.runtime.BlockingScheduling;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.StateDirectory;
 import dev.attest.store.engine.KeyValueReplay;
 import java.io.IOException;
 import java.net.URI;
@@ -77,7 +81,8 @@ public final class GetCommand implements Callable<Integer> {
         try (ChangelogSource source = new ChangelogSource(
                 KafkaLog.connect(config, config.getApplicationId()),
                 config.getApplicationId(),
-                BlockingScheduling::new)) {
+                BlockingScheduling::new,
+                new SnapshotService(config.getSnapshotSettings()))) {
             ControlSnapshot control = readControlTopic(source, program.getTopics());
             List<Integer> partitions = listPartitions(source, control);
             List<QueryResult<SortedMap<String, Total>>> results = new ArrayList<>();
@@ -85,12 +90,10 @@ public final class GetCommand implements Callable<Integer> {
                 if (control != null) {
                     StaleStateCheck.requireLastCommit(source, control, partition);
                 }
-                KeyValueReplay replay = source.retryAfterTruncation(partition, () -> replayTotals(source, partition));
-                CommittedState state = program.openCommittedState(replay, replay.getLastCommit());
-                SortedMap<String, Total> totals = Payments.readTotals(state, merchant);
-                if (!totals.isEmpty()) {
-                    results.add(
-                            new QueryResult<>(partition, state.getCommitSequence(), state.getInputOffsets(), totals));
+                QueryResult<SortedMap<String, Total>> result =
+                        source.retryAfterTruncation(partition, () -> replayTotals(source, program, partition));
+                if (!result.value().isEmpty()) {
+                    results.add(result);
                 }
             }
             if (results.isEmpty()) {
@@ -144,7 +147,8 @@ public final class GetCommand implements Callable<Integer> {
                 : candidates.getHashes().stream().findFirst().orElse(null);
     }
 
-    private static KeyValueReplay replayTotals(ChangelogSource source, int partition) {
+    private QueryResult<SortedMap<String, Total>> replayTotals(
+            ChangelogSource source, ApplicationProgram program, int partition) {
         Changelog changelog = source.openChangelog(partition);
         KeyValueReplay replay = new KeyValueReplay();
         long logStart = source.getOffsets(partition).start();
@@ -155,12 +159,30 @@ public final class GetCommand implements Callable<Integer> {
                 throw new IllegalStateException("task " + partition
                         + " has not reproduced the results of its lost commits. See docs/runbook.md");
             }
+            if (KeyValueReplay.findStartOffset(last.record()) < logStart) {
+                return rebuildTotals(source, program, partition);
+            }
             ChainCheck chain = new ChainCheck(changelog.partition(), null);
             source.readCommits(partition, KeyValueReplay.findStartOffset(last.record()), last.offset() + 1, commit -> {
                 chain.accept(commit);
                 replay.apply(commit);
             });
         }
-        return replay;
+        return readTotals(program.openCommittedState(replay, replay.getLastCommit()), partition);
+    }
+
+    /** Starts from a snapshot, because the changelog is truncated past its last sweep of the totals. */
+    private QueryResult<SortedMap<String, Total>> rebuildTotals(
+            ChangelogSource source, ApplicationProgram program, int partition) {
+        try (ScratchDirectory scratch = ScratchDirectory.create();
+                StateDirectory directory = ScratchDirectory.lockDirectory(scratch.path());
+                TaskSnapshot task = TaskSnapshot.rebuildTask(source, partition, directory, program.getStores())) {
+            return readTotals(program.openCommittedState(task.getReader(), task.getCommit()), partition);
+        }
+    }
+
+    private QueryResult<SortedMap<String, Total>> readTotals(CommittedState state, int partition) {
+        return new QueryResult<>(
+                partition, state.getCommitSequence(), state.getInputOffsets(), Payments.readTotals(state, merchant));
     }
 }

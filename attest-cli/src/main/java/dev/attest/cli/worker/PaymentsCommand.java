@@ -36,6 +36,7 @@ public final class PaymentsCommand implements Callable<Integer> {
     private static final String NAME = "--name";
     private static final String ZONE = "--zone";
     private static final String PEER_PORT = "--peer-port";
+    private static final String SNAPSHOT_STORE = "--snapshot-store";
     private static final String QUERY_PORT = "--query-port";
     private static final String QUERY_HOST = "--query-host";
 
@@ -74,6 +75,13 @@ public final class PaymentsCommand implements Callable<Integer> {
             description = "The port for other workers, or -1 for none. Default: any free port.")
     @Nullable
     Integer peerPort;
+
+    @Option(
+            names = SNAPSHOT_STORE,
+            paramLabel = "URI",
+            description = "Keeps snapshots at s3://bucket/prefix or file:///directory. Default: none.")
+    @Nullable
+    String snapshotStore;
 
     @Mixin
     HttpOptions http = new HttpOptions();
@@ -125,6 +133,7 @@ public final class PaymentsCommand implements Callable<Integer> {
             case STANDBY_REPLICAS -> standbyCount = Integer.valueOf(value);
             case NAME -> workerName = value;
             case ZONE -> zone = value;
+            case SNAPSHOT_STORE -> snapshotStore = value;
             case PEER_PORT -> peerPort = Integer.valueOf(value);
             case QUERY_PORT -> queryPort = Integer.valueOf(value);
             case QUERY_HOST -> queryHost = value;
@@ -197,6 +206,7 @@ public final class PaymentsCommand implements Callable<Integer> {
         ConnectionOptions.overrideSetting(settings, AttestConfig.WORKER_NAME, workerName);
         ConnectionOptions.overrideSetting(settings, AttestConfig.WORKER_ZONE, zone);
         ConnectionOptions.overrideSetting(settings, AttestConfig.PEER_PORT, peerPort);
+        ConnectionOptions.overrideSetting(settings, AttestConfig.SNAPSHOT_STORE, snapshotStore);
         if (handover.awaitsCutover) {
             // 'attest cutover' halts and fences the applications with the same input and output.
             settings.put(AttestConfig.TOPICS_SHARED_WITH, FirstStartOptions.ANY_APPLICATION);

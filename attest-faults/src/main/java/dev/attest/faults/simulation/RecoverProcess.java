@@ -9,6 +9,7 @@ import dev.attest.log.Topics;
 import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
+import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.ImportFormat;
 import dev.attest.recovery.Recovery;
@@ -122,6 +123,15 @@ final class RecoverProcess implements RecoveryEnvironment {
         });
         logs.add(log);
         return log;
+    }
+
+    @Override
+    public ChangelogSource openChangelog() {
+        return new ChangelogSource(
+                connect(),
+                getApplicationId(),
+                this::getScheduling,
+                environment.bucket().createService(null, Runnable::run));
     }
 
     @Override

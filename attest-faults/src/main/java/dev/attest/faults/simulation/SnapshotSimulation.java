@@ -14,7 +14,7 @@ import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,15 +87,15 @@ final class SnapshotSimulation {
     }
 
     private void awaitRequestedSnapshots() {
-        CompletableFuture<Long> request = new ControlWriter(
+        UUID requestId = new UUID(1, 1);
+        var unused = new ControlWriter(
                         environment.cluster().connect(), environment.getTopics().getControl())
-                .append(new ControlRecord.SnapshotRequest(damagesObjects));
+                .append(new ControlRecord.SnapshotRequest(requestId, damagesObjects));
         simulation.await(
                 "RequestIsAnswered",
                 TIMEOUT_MS,
-                () -> request.isDone()
-                        && IntStream.range(0, environment.scenario().taskCount())
-                                .allMatch(task -> isAnswered(task, request.join())));
+                () -> IntStream.range(0, environment.scenario().taskCount())
+                        .allMatch(task -> isAnswered(task, requestId)));
         for (int task = 0; task < environment.scenario().taskCount(); task++) {
             List<SnapshotsKeepNeededData.Named> snapshots = invariant.listSnapshots(task);
             if (!invariant.isIntact(snapshots.get(snapshots.size() - 1))) {
@@ -104,8 +104,8 @@ final class SnapshotSimulation {
         }
     }
 
-    private boolean isAnswered(int task, long requestOffset) {
+    private boolean isAnswered(int task, UUID requestId) {
         SnapshotCatalog catalog = catalogs.get(task);
-        return catalog != null && catalog.response().equals(new SnapshotCatalog.Response(requestOffset, ""));
+        return catalog != null && catalog.response().equals(new SnapshotCatalog.Response(requestId, ""));
     }
 }

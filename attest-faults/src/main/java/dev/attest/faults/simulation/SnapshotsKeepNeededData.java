@@ -99,7 +99,9 @@ final class SnapshotsKeepNeededData implements Invariant {
         Set<String> keys = new HashSet<>(Set.of(stem + ".manifest"));
         manifest.listFiles().forEach(file -> keys.add(prefix + file.name()));
         Named named = new Named(
-                latest, TaskInspector.readCommit(manifest.checkpoint()).offset(), keys);
+                latest,
+                TaskInspector.summarizeManifest(manifest.checkpoint()).commit().offset(),
+                keys);
         Invariant.require(
                 !bucket.writtenObjects.containsKey(stem + ".confirmed"), () -> stem + " was confirmed earlier");
         Invariant.require(keys.stream().noneMatch(deletedKeys::contains), () -> stem + " has a deleted object");

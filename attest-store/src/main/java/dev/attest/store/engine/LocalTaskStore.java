@@ -249,7 +249,7 @@ final class LocalTaskStore implements TaskStore {
                 || !parent.hash().equals(last.header().hash())
                 || parent.getVersion() == FormatVersion.V1) {
             throw new IllegalArgumentException(
-                    "a snapshot must follow the store's last commit, which must not be in format version 1");
+                    "a rewrite must follow the store's last commit, which must not be in format version 1");
         }
         StateExporter exporter =
                 new StateExporter(state, StateExporter.Mode.SNAPSHOT, chain, parent.progress(), targetBytes);

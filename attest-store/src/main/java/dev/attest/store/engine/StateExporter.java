@@ -94,7 +94,7 @@ final class StateExporter {
         if (nextSection == null
                 && parent.getStateDigest() != CommitHeader.NO_DIGEST
                 && stateDigest != parent.getStateDigest()) {
-            throw new CorruptionException("the snapshot has state digest %016x, expected %016x"
+            throw new CorruptionException("the rewrite has state digest %016x, expected %016x"
                     .formatted(stateDigest, parent.getStateDigest()));
         }
         return encoder.encode(

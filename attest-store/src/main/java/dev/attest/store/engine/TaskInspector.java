@@ -1,6 +1,6 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.CommitPoint;
+import dev.attest.store.CheckpointSummary;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.DigestMigration;
@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads task directories without locking or changing them. Meant for the disk of a stopped worker. */
 public final class TaskInspector {
 
+    public static final String MANIFEST_NAME = Manifest.FILE_NAME;
+
     private final FileSystem fileSystem;
     private final Path applicationDirectory;
 
@@ -39,9 +41,10 @@ public final class TaskInspector {
         this.applicationDirectory = applicationDirectory.toAbsolutePath();
     }
 
-    /** Returns the commit that the encoded {@code manifest} names, or throws {@link CorruptionException}. */
-    public static CommitPoint readCommit(byte[] manifest) {
-        return Manifest.decode(manifest).getCommit();
+    /** Decodes {@code bytes}, or throws {@link CorruptionException}. */
+    public static CheckpointSummary summarizeManifest(byte[] bytes) {
+        Manifest manifest = Manifest.decode(bytes);
+        return new CheckpointSummary(manifest.identity(), manifest.getCommit());
     }
 
     /** Returns the partitions that have a manifest, in ascending order. */

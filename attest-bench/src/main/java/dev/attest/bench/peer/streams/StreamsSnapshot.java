@@ -43,7 +43,8 @@ import picocli.CommandLine.Option;
  * offset, and advance while they are read. The results that were committed meanwhile bring both stores to one known offset.
  */
 @Command(
-        name = "streams-snapshot",
+        name = "streams-dump",
+        aliases = "streams-snapshot",
         mixinStandardHelpOptions = true,
         description =
                 "Writes the state of the running Kafka Streams peer as files for 'attest import' and 'attest cutover'.")

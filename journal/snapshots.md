@@ -1,0 +1,52 @@
+# Snapshots: what counts, and what may be deleted
+
+## The problem
+
+A backup was a CSV export of the payments job alone, at about 80 core-hours for 3 TB, and 3 TB of state needed 15.6 TB of changelog on the brokers. A checkpoint already is a set of immutable files that a commit's digests can prove, and a transfer already installs one. So a snapshot is a checkpoint in an object store, and a third source of a copy.
+
+The new risk is in two deletions that no fence covers: `DeleteRecords`, and the deletion of objects. A paused owner can send either at any later time. `models/snapshots.pml` came first: one task, two owners, five uploads, 1.56 million states, 13 mutations that each fail.
+
+## Deletion without a fence
+
+The first plan deleted an unconfirmed upload after a fence, a barrier and a read of the chain had shown that no commit names it, and a retired object once its retirement was inside a later snapshot. Both are replaced by one property: **garbage stays garbage.**
+
+- Every object's name begins with the number of the snapshot that it was uploaded for, and a random upload ID. No name is used twice.
+- A snapshot uses only its own uploads and objects of the two before it.
+- So once a commit names snapshot N, an object with a number up to N that N's manifest does not list is useless forever. Whoever knows that commit can delete it, however late.
+
+The commit is the fence. The manifest lists every object of every retained snapshot, with the last snapshot that uses it, so a deletion reads one manifest. Reading each retained manifest instead costs 26 requests for each task and hour at the defaults, and grows quadratically with a short interval.
+
+## What lost commits change
+
+A changelog can lose the commit that named N while its writer still deletes. The model needs three more rules, and fails without each:
+
+| Rule | Without it |
+| --- | --- |
+| A number exceeds every listed one, not only the catalog's | The successor reuses the number N, and the old owner deletes its upload |
+| Reuse only from the last two snapshots, and retire neither of those | The successor reuses an object that the lost N had retired |
+| A confirmation above the catalog's number ends all reuse | With two lost commits, even the last two can be retired |
+
+The second rule has a price. Each copy flushes files of its own, so a worker that gets a task back after more than two intervals uploads it whole, although older snapshots still have its files.
+
+## A wrong guess, found by the model
+
+I took it that two snapshots and a check of their objects make a truncation safe. The first run failed after 129,049 states: the log lost its tail, the next owner reused the offsets, and the old owner truncated behind snapshots of the lost chain. Truncation to the rebuild start has the same hazard, and the truncation delay is what keeps it remote. But a delay that counts from the snapshot's own commit is not enough, because the commit that *names* it can be hours later, after a first upload. The delay now counts from the next snapshot, which follows that commit. It costs one more interval of changelog: two to three hours at the defaults, a 56th of the window and the delay before.
+
+## Other decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Where is the store's URI? | In the catalog that every commit carries, about 300 bytes in each repeated schema | The control topic: it can be lost while the changelog still needs the store, and tasks move to a new store one by one |
+| How does a command ask for a snapshot? | A control record, answered in each task's commit, with the failure if there is one | Polling the store from the command: a directory can be mounted on the workers only |
+| What does an idle task do? | It takes a snapshot like any other, for one manifest and two commits | Skipping it: retention, the checks and the age metric then all need a special case |
+| What is read back? | The SHA-256 of each new object. The entries are proved on the local files afterwards, and only in new runs | Proving every entry each time, which reads 1.5 GB for each task and hour instead of 9 MB |
+| An owner without files cannot load | It stays in `RESTORING` with a movable stall | A halt of the copy: the coordinator then avoids that worker for 5 minutes, and an outage of the store hits all of them |
+| Is a directory shared? | The operator says so, and a standby writes a mark beside each snapshot of another worker | A mark for each worker: it would not show that the files are readable |
+
+Two snapshots are less redundant than they look, because they share all old files. So each snapshot also reads a 24th of its reused objects again, and a copy that fails to prove one leaves a mark that makes the owner read all.
+
+A commit without a store's section, such as an operator's, cannot prove a sweep. A transfer then just tries later, but a snapshot of such a commit would be a backup that cannot be loaded. So each snapshot begins with a commit of its own, and the upload makes the receiver's checks against the changelog's record.
+
+## S3
+
+SeaweedFS 4.18 rejected some uploads with the SDK's default checksum trailers (`payload checksum does not match`), mostly concurrent ones. With another endpoint than Amazon's, the store sends checksums only where required; the read-back covers the rest. For its first 15 s, that server also delays writes that need a volume, which looked like a hang of the test's proxy.
