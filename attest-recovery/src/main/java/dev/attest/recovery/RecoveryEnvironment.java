@@ -22,7 +22,9 @@ public interface RecoveryEnvironment {
     Log connect();
 
     /** Returns a new source, which the caller closes. */
-    ChangelogSource openChangelog();
+    default ChangelogSource openChangelog() {
+ return new ChangelogSource(connect(), getApplicationId(), this::getScheduling);
+ }
 
     /** Returns a new log that can fence and commit, which the caller closes. */
     Log connectForWriting(Topics topics);

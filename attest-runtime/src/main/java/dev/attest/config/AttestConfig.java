@@ -170,7 +170,7 @@ public final class AttestConfig implements KafkaConfig {
                     30_000L,
                     atLeast(1),
                     LOW,
-                    "The time between checks of topic identities and Kafka settings.")
+                    "The time between checks of topic identities and Kafka settings, and between audits of the outputs.")
             .define(
                     TOPICS_SHARED_WITH,
                     LIST,

@@ -123,6 +123,7 @@ class SnapshotIT {
             case 23 -> Action.LOSE_RESPONSE;
             default -> Action.FORWARD;
         });
+        job.waitForRunningTasks(status -> status.workers().size() == 2);
         job.sendEvents(100_000);
         job.startLoad(load -> load.setRate(1_000));
         waitForTruncation();
