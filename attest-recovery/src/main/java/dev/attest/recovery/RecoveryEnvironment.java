@@ -23,8 +23,8 @@ public interface RecoveryEnvironment {
 
     /** Returns a new source, which the caller closes. */
     default ChangelogSource openChangelog() {
- return new ChangelogSource(connect(), getApplicationId(), this::getScheduling);
- }
+        return new ChangelogSource(connect(), getApplicationId(), this::getScheduling);
+    }
 
     /** Returns a new log that can fence and commit, which the caller closes. */
     Log connectForWriting(Topics topics);

@@ -9,6 +9,7 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.StoreDefinition;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
@@ -65,7 +66,7 @@ public sealed interface ControlRecord {
 
         /** Returns whether the control topic was lost before this halt, and with it the feature level and any hold. */
         public boolean followsLostControlTopic() {
-            return recovery.formerTopicIds().filter(SortedMap::isEmpty).isPresent();
+            return recovery.formerTopicIds().filter(Map::isEmpty).isPresent();
         }
 
         public Halt withNotes(Collection<HaltNote> added) {
