@@ -63,6 +63,9 @@ final class LossSearch {
     /** Whether the earliest lost transaction only repeats the results of earlier commits. */
     private boolean lacksLostCommit;
 
+    /** Whether the earliest compared transaction is lost, and no checkpoint covers its predecessors. */
+    private boolean isLossUnbounded;
+
     /** Unless {@code requiresProof}, no checkpoint says which topics and elections concern the transactions, so only a contradiction after an election counts. */
     LossSearch(
             TaskHistory history,
@@ -98,11 +101,11 @@ final class LossSearch {
         intactProducerIds.clear();
         position = span.changelogEnd();
         stopOffset = span.changelogStart();
-        return history.reader.repeatWhile(() -> position <= stopOffset && !lacksLostCommit
+        return history.reader.repeatWhile(() -> position <= stopOffset && !needsPredecessor()
                 ? completedFuture(false)
                 : history.findPrevious(position).thenCompose(previous -> {
                     if (previous.isEmpty()) {
-                        if (lacksLostCommit || (span.isAudited() && intactProducerIds.isEmpty())) {
+                        if (needsPredecessor() || (span.isAudited() && intactProducerIds.isEmpty())) {
                             addLoss(
                                     0,
                                     lossEnd < 0 ? history.endOffset : lossEnd,
@@ -112,12 +115,16 @@ final class LossSearch {
                         return completedFuture(false);
                     }
                     position = previous.get().getFirstOffset();
-                    return position < stopOffset && !lacksLostCommit
+                    return position < stopOffset && !needsPredecessor()
                             ? completedFuture(false)
                             : history.waitForMarker(previous.get())
                                     .thenCompose(trace -> checkTransaction(previous.get(), trace, span))
                                     .thenApply(done -> true);
                 }));
+    }
+
+    private boolean needsPredecessor() {
+        return lacksLostCommit || isLossUnbounded;
     }
 
     private CompletableFuture<Void> checkTransaction(LoggedTransaction transaction, Trace changelogTrace, Span span) {
@@ -137,7 +144,7 @@ final class LossSearch {
                 }
             } else {
                 superseded.addAll(transaction.listRepairedTransactions());
-                if (lacksLostCommit || !intactProducerIds.contains(transaction.id.producerId())) {
+                if (needsPredecessor() || !intactProducerIds.contains(transaction.id.producerId())) {
                     return findDecidedTrace(transaction.id, range)
                             .thenCompose(trace -> lacksOnlyMarker(trace, range)
                                     ? completedFuture(null)
@@ -150,6 +157,7 @@ final class LossSearch {
 
     private CompletableFuture<Void> judgeTrace(
             LoggedTransaction transaction, long commitOffset, OutputIndex.Range range, Trace trace, Span span) {
+        isLossUnbounded = false;
         if (trace.isCommitted()
                 && Objects.requireNonNull(trace.marker()).baseOffset() < span.epochEnd()
                 && (trace.gapEndOffset() >= 0 || trace.hasRecords(range.firstSequence(), range.recordCount()))) {
@@ -181,6 +189,7 @@ final class LossSearch {
                             : trace.batches().get(0).baseOffset(),
                     !isDeleted || span.isAudited() || span.epochEnd() > trace.gapEndOffset());
             lacksLostCommit = !transaction.hasCommitRecord();
+            isLossUnbounded = !requiresProof;
         }
         return completedFuture(null);
     }

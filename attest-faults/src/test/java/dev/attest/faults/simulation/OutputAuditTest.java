@@ -11,6 +11,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.OffsetRange;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Stall;
+import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
@@ -39,6 +40,13 @@ class OutputAuditTest extends LoadedFleetTestBase {
 
     /** With one partition for each task they are exclusive; any other count partitions by key hash. */
     private int outputPartitionCount = AUDITED_TASK_COUNT;
+
+    private FeatureLevel maxFeatureLevel = FeatureLevel.LATEST;
+
+    @Override
+    FeatureLevel getMaxFeatureLevel() {
+        return maxFeatureLevel;
+    }
 
     @Override
     void prepareEnvironment() {
@@ -83,6 +91,21 @@ class OutputAuditTest extends LoadedFleetTestBase {
         produceFor(8_000);
 
         assertThat(getOutput().readCommitted(lossOffset)).as("later results").isEmpty();
+        assertHaltsName(lostInputs);
+    }
+
+    @Test
+    void lossOfCommitsWithoutCheckpointsIsNamedFromItsStart() {
+        maxFeatureLevel = FeatureLevel.LEVEL_3;
+        startIdleWorker();
+        long lossOffset = getOutput().getOffsets().end();
+        produceFor(5_000);
+        Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
+        setWorkerEnabled(false);
+        getOutput().truncateTo(lossOffset);
+        setWorkerEnabled(true);
+        runFor(ROUND_DURATION_MS);
+
         assertHaltsName(lostInputs);
     }
 
