@@ -56,6 +56,9 @@ Both cases need the loss of commits that no disk has, and of their group offsets
 
 **Another changelog is truncated.** A task was down for longer than the truncation delay, and its changelog has had an election. A shared output has a transaction from that time, and another task has since deleted that part of its changelog. In one history the deleted index counted all its records. In the other, some were those of this task's lost commit. The index was the only attribution. To keep it, one halted task would have to stop every truncation, and a halt would follow each long rebuild during which a broker restarts.
 
+**Model review.** Agreed for library jobs. Not agreed for the payments job, whose result names its input offset: one decoded record
+shows whether it answers input that the task has not committed. That remains a known issue.
+
 ## Open
 
 - Results that expire before any audit halt the task if an election came between, even a clean one. A stopping worker therefore audits once more.

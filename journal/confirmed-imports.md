@@ -22,3 +22,6 @@ The command reads the commits once more after its append, because an owner that 
 | Nobody ran `import`, and the same elections lost nothing | Continue |
 
 Every topic and every file is equal. Another copy in Kafka or on a worker would be lost in the same event, and the command's machine is not one that workers can read. Halting after every election would stop healthy systems. The same holds for an import by the command of 0.3.0, which confirms no position, and of which only the first three lose their writes.
+
+**Model review.** Agreed. A checkpoint of each owner before the command exits would also outlast a power loss of all machines, but not
+the loss of that disk, so the two histories would remain. A repeated import changes nothing, so that is the remedy.

@@ -34,3 +34,5 @@ Its imports, and its results that are in another output or have expired, left no
 | It was never replaced, and lost the same topics | Continue |
 
 Every topic that had a record of the successor is deleted, and the disks date from before the cut-over. Its results are still compared, so only its imports and its results in another output are missed. `reset` could leave a topic behind, but its purpose is to delete them all. A cut-over and a reset that both used the command of 0.3.0 have no copy either.
+
+**Model review.** Agreed. A third copy, as in the consumer group, would only add one more topic to the trigger.

@@ -49,4 +49,7 @@ wrong ID whose Kafka user cannot read the right application's control topic.
 | A job with a `HELD` input took over from another system, and added results | It is about to take over, and the output has only the old system's transactions | Both systems write the same format, which attest cannot parse, and the start offsets are known only to the job's own code, after the start. Every healthy handover has this evidence, so a refusal would always be overridden |
 | A few results lie between the samples, among many records of other producers | The output has only those producers' records | Only a read of the whole output does, which can be terabytes before the first result. Any transactional record refuses a job without a format, so this needs plain records there |
 
+**Model review.** Agreed. The third pair is decidable, but not cheaply. On a real broker, three concurrent first starts, and a second
+ID after the loss of the first one's control topic or of all its topics, were refused.
+
 **Tests.** `FirstStartAdmissionTest`, `LostTopicsTest`, and the mutations `first-start-*`.
