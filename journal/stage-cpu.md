@@ -1,0 +1,11 @@
+# The CPU time of an ordered stage
+
+**Problem.** The target is 1.5 times the CPU time of an unordered stage. The first runs of `attest bench stages` on [logical time](logical-time.md) gave 1.55 for one stage, and 3.5 and 2.5 for two.
+
+**Wrong guess.** I expected the second stage to spill. No sample of the profile was in the buffer.
+
+**What the profile showed.** The four objects of each waiting record (entry, key, time and position) survive until their watermark, so the collector copied them several times. Young collections paused for 6.7 s in a recording of 64 s, and unlinking an entry was the most expensive method, with 7% of the samples. Each record was also deserialized as a group of one, so a stage never prefetched.
+
+**Change.** Waiting records are runs of ascending keys in a `long[]`, one for each sorted part of a fetched batch. The run with the lowest key stays outside the heap of runs. The records of that run that precede all others are deserialized as one group. The pauses fell to 2.8 s, and the removal to 2.3%. Both changes were measured together, once.
+
+**The measurement was the larger problem.** With a load average of 80 to 180 on 32 cores, the same unordered job took 3.7 to 5.8 µs for each record. The compiler thread used as much CPU time as the task's thread even after three million records, so the ratio then says how much code there is to compile.
