@@ -128,11 +128,15 @@ final class RandomJobSimulation {
         simulation.runFaults(
                 environment.scenario().faults(),
                 JobInput.computePeriodMs(inputs) + environment.scenario().faultPeriodMs() / 8);
+        correctClocks();
+        awaitResults();
+    }
+
+    private void correctClocks() {
         simulation
                 .getFleet()
                 .listProcesses()
                 .forEach(process -> process.getClock().setEpochOffsetMs(0));
-        awaitResults();
     }
 
     private void appendInput(JobInput input) {
@@ -154,6 +158,10 @@ final class RandomJobSimulation {
         while (checkResults().isPresent() || !isIdle()) {
             long resultCount = oracle.getResultCount();
             simulation.runFor(POLL_INTERVAL_MS);
+            if (job.getSettings().advancesWhenIdle()) {
+                // Idle time waits for a slow worker clock, which a process can also have that starts after the faults.
+                correctClocks();
+            }
             if (oracle.getResultCount() > resultCount) {
                 deadlineMs = getScheduler().getMonotonicMs() + PROGRESS_TIMEOUT_MS;
             } else if (getScheduler().getMonotonicMs() > deadlineMs) {
