@@ -234,10 +234,15 @@ public final class MoveInput {
                 .map(topic -> ", and replay " + topic + " without results up to offset "
                         + InputMoves.getHandover(progress, topic).endOffset())
                 .collect(Collectors.joining());
+        String source = DamagedLog.formatPositions(last.progress());
+        String target = DamagedLog.formatPositions(progress);
         log.addStep(
-                "move the input of task " + partition + " from " + DamagedLog.formatPositions(last.progress()) + " to "
-                        + DamagedLog.formatPositions(progress)
-                        + replays + (acceptsGaps ? ", and skip the records that compaction has removed" : ""),
+                (source.equals(target)
+                                ? "keep the input of task " + partition + " at "
+                                : "move the input of task " + partition + " from " + source + " to ")
+                        + target
+                        + replays
+                        + (acceptsGaps ? ", and skip the records that compaction has removed" : ""),
                 () -> {
                     preparation.run();
                     removeUnboundDecision(log, partition, last.progress(), progress);

@@ -119,7 +119,8 @@ public final class Resume {
                 Loss.Kind.REPEATED_RESULTS,
                 partition,
                 policy.mayRepeat(),
-                "tasks without a commit that the changelog can rebuild start without state and read their input again. Reseed them first, or pass --repeat-results");
+                "tasks without a commit that the changelog can rebuild start without state and read their input again. Reseed them first:"
+                        + " run 'attest recover apply --state-directory' or 'reseed' on each disk. Or pass --repeat-results");
         log.addLoss(
                 Loss.Kind.INCOMPLETE_STATE,
                 partition,
