@@ -78,22 +78,20 @@ public final class OutputAudit {
      */
     public static CompletableFuture<Void> acceptLosses(Log log, TaskHistory history, LogDescription description) {
         OutputAudit audit = createForCommand(log, history, description);
-        EvidenceReader reader = history.reader;
         return audit.auditAll(history)
-                .thenCompose(losses -> audit.partitions.isEmpty()
+                .thenCompose(
+                        losses -> EvidenceReader.runAll(losses, loss -> audit.moveAnchorToEnd(history, loss.output())))
+                .thenCompose(done -> audit.partitions.isEmpty()
                         ? completedFuture(null)
-                        : EvidenceReader.runAll(
-                                        losses.stream().map(LostResults::output).toList(),
-                                        output -> reader.sendRequest(
-                                                        "find the end of " + output,
-                                                        unused -> audit.monitor.fetchState(output, Long.MAX_VALUE))
-                                                .thenAccept(state -> audit.getPartition(output)
-                                                        .setAnchor(new Anchor(
-                                                                state.leaderEpoch(),
-                                                                state.highWatermark(),
-                                                                history.endOffset,
-                                                                state.highWatermark()))))
-                                .thenCompose(done -> audit.appendOperatorCheckpoint(history)));
+                        : audit.appendOperatorCheckpoint(history, List.of()));
+    }
+
+    private CompletableFuture<Void> moveAnchorToEnd(TaskHistory history, TopicPartition output) {
+        return history.reader
+                .sendRequest("find the end of " + output, log -> monitor.fetchState(output, Long.MAX_VALUE))
+                .thenAccept(state -> getPartition(output)
+                        .setAnchor(new Anchor(
+                                state.leaderEpoch(), state.highWatermark(), history.endOffset, state.highWatermark())));
     }
 
     /**
@@ -105,22 +103,20 @@ public final class OutputAudit {
         OutputAudit audit = createForCommand(log, history, description);
         return audit.auditAll(history)
                 .thenCompose(losses -> losses.isEmpty()
-                        ? EvidenceReader.runAll(
-                                        sharedTopics,
-                                        topic -> history.reader
-                                                .sendRequest(
-                                                        "find the ends of " + topic,
-                                                        unused -> audit.fetchEnds(topic, Long.MAX_VALUE))
-                                                .thenAccept(found -> audit.ends.put(topic, found)))
-                                .thenCompose(done -> audit.appendOperatorCheckpoint(history))
+                        ? audit.appendOperatorCheckpoint(history, sharedTopics)
                         : completedFuture(null));
     }
 
-    private CompletableFuture<Void> appendOperatorCheckpoint(TaskHistory history) {
-        return history.reader
-                .sendRequest(
+    private CompletableFuture<Void> appendOperatorCheckpoint(TaskHistory history, List<String> sharedTopics) {
+        EvidenceReader reader = history.reader;
+        return EvidenceReader.runAll(
+                        sharedTopics,
+                        topic -> reader.sendRequest(
+                                        "find the ends of " + topic, log -> fetchEnds(topic, Long.MAX_VALUE))
+                                .thenAccept(found -> ends.put(topic, found)))
+                .thenCompose(done -> reader.sendRequest(
                         "append an audit checkpoint to " + history.changelog,
-                        log -> appendCheckpoint(log, history, AuditedEpochs.NONE))
+                        log -> appendCheckpoint(log, history, AuditedEpochs.NONE)))
                 .thenAccept(position -> {});
     }
 
@@ -196,25 +192,17 @@ public final class OutputAudit {
                     .orElse(0L);
             return history.readTransactions(position).thenAccept(transactions -> {
                 Set<String> replacedTopics = new HashSet<>();
-                description
-                        .topics()
-                        .forEach((name, topic) -> checkpoint.stream()
-                                .flatMap(found -> found.streamOutputs(name))
-                                .forEach(output -> {
-                                    if (!output.topicId().equals(topic.id())) {
-                                        replacedTopics.add(name);
-                                        return;
-                                    } else if (output.isManaged()) {
-                                        managedTopics.add(name);
-                                    }
-                                    ends.put(name, output.anchors());
-                                    output.anchors().forEach((index, anchor) -> {
-                                        TopicPartition partition = new TopicPartition(name, index);
-                                        if (anchor.changelogEnd() > 0 || partitions.containsKey(partition)) {
-                                            getPartition(partition).setAnchor(anchor);
-                                        }
-                                    });
-                                }));
+                for (String name : description.topics().keySet()) {
+                    for (var output : checkpoint.stream()
+                            .flatMap(found -> found.streamOutputs(name))
+                            .toList()) {
+                        if (output.topicId().equals(getTopicId(name))) {
+                            loadAnchors(name, output);
+                        } else {
+                            replacedTopics.add(name);
+                        }
+                    }
+                }
                 transactions.stream()
                         .flatMap(transaction -> transaction.getRanges().keySet().stream())
                         .distinct()
@@ -224,6 +212,19 @@ public final class OutputAudit {
                 hasCheckpoint = checkpoint.isPresent();
                 isLoaded = true;
             });
+        });
+    }
+
+    private void loadAnchors(String topic, AuditCheckpoint.Output output) {
+        if (output.isManaged()) {
+            managedTopics.add(topic);
+        }
+        ends.put(topic, output.anchors());
+        output.anchors().forEach((index, anchor) -> {
+            TopicPartition partition = new TopicPartition(topic, index);
+            if (anchor.changelogEnd() > 0 || partitions.containsKey(partition)) {
+                getPartition(partition).setAnchor(anchor);
+            }
         });
     }
 

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -71,33 +72,39 @@ public final class PartitionMonitor {
         if (latest != null && !latest.result().isDone()) {
             return latest.result();
         }
-        return shareRequest(rangeEpochs, range, minRequestMs, () -> {
-            Map<Integer, Integer> epochs = new ConcurrentHashMap<>();
-            return EvidenceReader.runAll(
-                            range.listPartitions(),
-                            partition -> findLeaderEpoch(partition, minRequestMs)
-                                    .thenAccept(epoch -> epochs.put(partition.partition(), epoch)))
-                    .thenApply(done -> new Epochs(
-                            epochs,
-                            epochs.entrySet().stream()
-                                    .mapToInt(epoch ->
-                                            AuditedEpochs.hashEpoch(range.topicId(), epoch.getKey(), epoch.getValue()))
-                                    .sum()));
-        });
+        return shareRequest(
+                rangeEpochs,
+                range,
+                minRequestMs,
+                () -> lookUpEach(range, partition -> findLeaderEpoch(partition, minRequestMs))
+                        .thenApply(epochs -> new Epochs(
+                                epochs,
+                                epochs.entrySet().stream()
+                                        .mapToInt(epoch -> AuditedEpochs.hashEpoch(
+                                                range.topicId(), epoch.getKey(), epoch.getValue()))
+                                        .sum())));
     }
 
     /** Gives, by partition, the anchor of a task without results there. */
     CompletableFuture<Map<Integer, Anchor>> fetchEnds(PartitionRange range, long minRequestMs) {
-        return shareRequest(rangeEnds, range, minRequestMs, () -> {
-            Map<Integer, Anchor> ends = new ConcurrentHashMap<>();
-            return EvidenceReader.runAll(
-                            range.listPartitions(),
-                            partition -> fetchState(partition, minRequestMs)
-                                    .thenAccept(state -> ends.put(
-                                            partition.partition(),
-                                            new Anchor(state.leaderEpoch(), 0, 0, state.highWatermark()))))
-                    .thenApply(done -> ends);
-        });
+        return shareRequest(
+                rangeEnds,
+                range,
+                minRequestMs,
+                () -> lookUpEach(
+                        range,
+                        partition -> fetchState(partition, minRequestMs)
+                                .thenApply(state -> new Anchor(state.leaderEpoch(), 0, 0, state.highWatermark()))));
+    }
+
+    private static <T> CompletableFuture<Map<Integer, T>> lookUpEach(
+            PartitionRange range, Function<TopicPartition, CompletableFuture<T>> lookup) {
+        Map<Integer, T> results = new ConcurrentHashMap<>();
+        return EvidenceReader.runAll(
+                        range.listPartitions(),
+                        partition -> lookup.apply(partition)
+                                .thenAccept(result -> results.put(partition.partition(), result)))
+                .thenApply(done -> results);
     }
 
     /** Gives the offset at which {@code leaderEpoch} ends, or {@link Long#MAX_VALUE} if it is the current one. */
