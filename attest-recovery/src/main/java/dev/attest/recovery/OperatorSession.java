@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.changelog.LogDamageException;
+import dev.attest.plan.RefusalException;
 import dev.attest.audit.AuditedEpochs;
 import dev.attest.audit.Tear;
 import dev.attest.changelog.Changelog;
@@ -119,9 +121,7 @@ final class OperatorSession implements AutoCloseable {
         if (tear == null) {
             return passed;
         }
-        if (!acceptsLoss) {
-            tear.requireExactRepair();
-        }
+        if (!acceptsLoss) { try { tear.requireExactRepair(); } catch (LogDamageException e) { throw new RefusalException(String.valueOf(e.getMessage())); } }
         if (tear.needsReceipt()) {
             tear = addReceiptOrigin(tear, passed, acceptsLoss);
         }
@@ -147,7 +147,7 @@ final class OperatorSession implements AutoCloseable {
             return tear.withReceiptOrigin(origin);
         }
         if (!acceptsLoss) {
-            throw new IllegalStateException("task " + partition + ": " + tear.description() + ", and " + changelog
+            throw new RefusalException("task " + partition + ": " + tear.description() + ", and " + changelog
                     + " has lost later records, which can include its repair. 'attest recover complete-transaction'"
                     + " commits its aborted results, which can repeat them");
         }

@@ -356,13 +356,27 @@ final class PositionPlan {
         } else {
             checkResultsOfDeletedInput(task, resultsEnd);
         }
-        long offset = FormerPositions.getOffset(progress, topic);
-        long startOffset = Math.max(offset, handoverEnd);
+        long offset = findReplayStart(task); long startOffset = Math.max(offset, handoverEnd);
         if (startOffset < resultsEnd) {
             var records = task.inputs().readRecords(startOffset, resultsEnd, Integer.MAX_VALUE);
             boolean canReplay = task.canReplay(records, task.countResultsFrom(startOffset), false);
             planReplay(task, offset, canReplay ? new OffsetRange(offset, resultsEnd) : null);
         }
+    }
+
+    /** Returns the position, or the end of the input's lost history if the last result belongs to a later one than the state. */
+    private long findReplayStart(TaskResults task) {
+        InputPosition position = progress.positions().get(task.input().topic());
+        long offset = FormerPositions.getOffset(progress, task.input().topic());
+        InputPosition unread = position == null || offset == 0 || FormerPositions.isFormer(position) ? null : InputProbe.findFirstUnread(log, task.input(), position);
+        return unread != null && unread.offset() < Math.min(offset, task.getEndOffset()) && hasLaterResult(task, unread.offset()) ? unread.offset() : offset;
+    }
+
+    /** The input can have lost its end again, so the last result need not have its record. */
+    private static boolean hasLaterResult(TaskResults task, long offset) {
+        int count = task.countResultsFrom(offset);
+        return count > 0 && task.inputs().readRecords(offset, Long.MAX_VALUE, 1).stream()
+                .anyMatch(record -> task.results().getRecord(count - 1).isResultOf(record, /* comparesTimestamps= */ true));
     }
 
     /** Lost commits can have written results to a former output topic, which readers have seen. */

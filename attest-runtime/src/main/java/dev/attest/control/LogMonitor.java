@@ -46,7 +46,7 @@ public final class LogMonitor implements AutoCloseable {
     private @Nullable Request<List<String>> settingsRequest;
     private @Nullable Identity actual;
     private @Nullable String settingsFault;
-    private @Nullable String topicsFault;
+    private @Nullable String topicsFault; private boolean hasReadControl;
     private List<Identity> comparedIdentities = List.of();
     private CompletableFuture<?> heartbeatTopicCreation = CompletableFuture.completedFuture(null);
     private long startedTicket;
@@ -160,7 +160,9 @@ public final class LogMonitor implements AutoCloseable {
             acceptDescription(topicsRequest.getResult());
             topicsRequest = null;
         }
-        if (isDescribed || !comparedIdentities.equals(control.getIdentities())) {
+        // A starting worker reads a replaced identity before its tombstone.
+        hasReadControl |= control.isCaughtUp();
+        if (hasReadControl && (isDescribed || !comparedIdentities.equals(control.getIdentities()))) {
             compareIdentities();
         }
         String newFault = topicsFault != null ? topicsFault : settingsFault;

@@ -190,6 +190,8 @@ public final class Simulation {
         }
         cluster.setMaxMarkerDelayMs(scenario.maxMarkerDelayMs());
         cluster.setTransactionTimeoutMs(scenario.transactionTimeoutMs());
+        cluster.setRequiringMarkerWait(environment.scheduler().drawChance(0.25));
+        cluster.setThrottleProbability(environment.scheduler().drawChance(0.1) ? 0.05 : 0);
         cluster.setListener(logObserver);
     }
 
