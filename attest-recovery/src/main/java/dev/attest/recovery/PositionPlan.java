@@ -70,6 +70,9 @@ final class PositionPlan {
         boolean isFormer = FormerPositions.isFormer(position);
         if (FormerPositions.isUndecided(position)) {
             checkImportOffset(input, target.offset(), keepsOffsets);
+ if (!keepsOffsets && target.equals(InputProbe.getStart(log, input)) && log.isNamedAction()) {
+    log.addImpliedLoss(new Loss(Loss.Kind.MISSING_RESULTS, partition, List.of(), "if " + input + " is no copy of the former topic, any records of that one from offset " + FormerPositions.getOriginalOffset(position) + " on are lost"));
+ }
         } else if (isFormer) {
             requireRetainedImports(input);
             requireRetainedStart(input, position);
