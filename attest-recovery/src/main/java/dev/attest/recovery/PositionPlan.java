@@ -354,6 +354,11 @@ final class PositionPlan {
         }
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
         checkEmptyOutput(task, resultsEnd);
+ // The audit needs the commits that are lost.
+ List<InputRange> gaps = hasDiverged && rewind == null ? task.findGaps(log, handoverEnd) : List.of();
+ if (!gaps.isEmpty()) {
+    log.addLoss(new Loss(Loss.Kind.MISSING_RESULTS, partition, gaps, task.output() + " has lost those results, and has later ones"), policy.maySkip());
+ }
         if (task.lacksResults(log, progress)) {
             planMissingResults(task, resultsEnd);
         } else {

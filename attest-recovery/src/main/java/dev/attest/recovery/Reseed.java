@@ -297,7 +297,8 @@ public final class Reseed {
                             throw new RefusalException(
                                     "the changelog of task " + partition + " has changed; run the command again");
                         }
-                        // The note precedes the commit, so that an interruption cannot leave the new state unchecked.
+                        if (selection.isLastResort()) { log.updateNotes(partition, Set.of(), Set.of(HaltNote.UNORDERED)); }
+// The note precedes the commit, so that an interruption cannot leave the new state unchecked.
                         log.updateNotes(
                                 partition,
                                 Set.of(isMirror || !hasLoggedState ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
@@ -322,20 +323,19 @@ public final class Reseed {
                                 mayNeedRewind
                                         ? Set.of(HaltNote.RESEEDED, HaltNote.UNTRUNCATED)
                                         : Set.of(HaltNote.RESEEDED),
-                                findResolvedNotes(log, partition, progress, selection));
+                                findResolvedNotes(log, partition, progress, policy));
                     }
                 });
     }
 
     /** Returns the notes that no longer apply after the commit of a state with {@code progress}. */
     private static Set<HaltNote> findResolvedNotes(
-            DamagedLog log, int partition, InputProgress progress, CopySelection selection) {
-        Set<HaltNote> notes = EnumSet.noneOf(HaltNote.class);
+            DamagedLog log, int partition, InputProgress progress, ResultPolicy policy) { Set<HaltNote> notes = EnumSet.noneOf(HaltNote.class);
         LostImports imports = LostImports.forTask(log, partition);
         if (imports != null && imports.coversNotedImports(progress)) {
             notes.add(HaltNote.IMPORT_ON_DISK);
         }
-        if (selection.policy().mayRepeat() || selection.isLastResort()) {
+        if (policy.mayRepeat()) {
             notes.add(HaltNote.UNORDERED);
         }
         return notes;

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.control.InputRange;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.control.Agreement;
@@ -192,6 +194,27 @@ record TaskResults(
                         0,
                         ChangelogSource.UnreadableRecords.SKIP,
                         action);
+    }
+
+    /**
+     * Returns the input from {@code startOffset} on that has no results although later input has. An output loses records only at
+     * an election, so this compares the two results around each.
+     */
+    List<InputRange> findGaps(DamagedLog log, long startOffset) {
+        ResultFormat format = Objects.requireNonNull(findFormat(log));
+        var outputs = new SummaryReader(log, output, record -> parseResult(format, record));
+        List<InputRange> gaps = new ArrayList<>();
+        var elections = log.waitForResult("the elections of " + output, log.getSource().getLog().findLeaderChanges(output, 0, outputs.getStartOffset()));
+        for (long offset : new TreeSet<>(elections.offsets())) {
+            RecordSummary before = outputs.openTail(offset).findRecord(0);
+            long start = Math.max(startOffset, before == null ? 0 : before.inputOffset() + 1);
+            for (RecordSummary after : outputs.readRecords(offset, Long.MAX_VALUE, 1)) {
+                if ((before != null || outputs.getStartOffset() == 0) && SummaryReader.hasRecords(log, input, start, after.inputOffset())) {
+                    gaps.add(new InputRange(input.topic(), input.partition(), start, after.inputOffset()));
+                }
+            }
+        }
+        return gaps.stream().distinct().toList();
     }
 
     /** Returns the input offset after that of the last result, or 0. */

@@ -24,9 +24,7 @@ final class Assumptions {
 
     private void inspectCluster() {
         Topics topics = environment.getTopics();
-        boolean hasMatchingResults = environment.workload() instanceof PaymentsWorkload
-                && !hasLostInput
-                && hasRecords(topics.outputs().get(0));
+        boolean hasMatchingResults = !hasLostInput && topics.outputs().stream().filter(topic -> !topics.managed().contains(topic)).anyMatch(this::hasRecords);
         looksNew |= !cluster.isStateFlagSet()
                 && cluster.getGroupOffsets().isEmpty()
                 && !hasRecords(topics.getChangelog())

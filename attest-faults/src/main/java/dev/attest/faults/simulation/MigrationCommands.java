@@ -1,5 +1,8 @@
 package dev.attest.faults.simulation;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
+import java.util.ArrayList;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
@@ -63,15 +66,18 @@ final class MigrationCommands {
     /** Imports new totals, and ends a pending cut-over. After damage, which no worker need have found yet, the import may fail. */
     void importTotals(boolean awaitsCutover, boolean isLogDamaged) {
         this.isLogDamaged = isLogDamaged;
+        useFile("/totals-" + fileCount++ + ".csv", payments.createImportLines(), (file, directory) -> runCommands(file, directory, awaitsCutover));
+    }
+
+    /** Passes a file with {@code lines} and a temporary directory to {@code action}. */
+    private static void useFile(String name, List<String> lines, BiConsumer<Path, Path> action) {
         try {
             Path directory = Files.createTempDirectory("attest-simulation");
-
             // The commands write paths and file times to Kafka, so those must be the same in every run of a seed.
-            try (FileSystem files =
-                    FileSystems.newFileSystem(directory.resolve("files.zip"), Map.of("create", "true"))) {
-                Path file = Files.write(files.getPath("/totals-" + fileCount++ + ".csv"), payments.createImportLines());
+            try (FileSystem files = FileSystems.newFileSystem(directory.resolve("files.zip"), Map.of("create", "true"))) {
+                Path file = Files.write(files.getPath(name), lines);
                 Files.setLastModifiedTime(file, FileTime.fromMillis(Scheduler.START_EPOCH_MS));
-                runCommands(file, directory, awaitsCutover);
+                action.accept(file, directory);
             } finally {
                 Utils.delete(directory.toFile());
             }
@@ -93,12 +99,20 @@ final class MigrationCommands {
         runCommand("import", cluster -> Importer.importFiles(cluster, request, output), mayStayOpen);
         if (awaitsCutover) {
 
-            runCommand("cutover", createCutover(List.of(file), Set.of()), /* mayStayOpen= */ false);
+            runCommand("cutover", createCutover(null, List.of(file), Set.of()), /* mayStayOpen= */ false);
         }
     }
 
-    /** Starts the tasks that have lost their cut-over with their state, and accepts each plan. */
-    void repeatCutover() {
+    /** Starts the tasks that have lost their cut-over with their state at the first retained input, and accepts each plan. */
+ void repeatCutover() {
+   List<String> lines = new ArrayList<>(List.of("partition,next_offset"));
+   for (int task = 0; task < environment.scenario().taskCount(); task++) {
+     lines.add(task + "," + environment.getPartition(PaymentsWorkload.INPUT_TOPIC, task).getOffsets().start());
+   }
+   useFile("/positions.csv", lines, (positions, directory) -> repeatCutover(positions));
+ }
+
+ private void repeatCutover(Path positions) {
         Set<String> acceptedHashes = new HashSet<>();
         long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
         tryProcess(
@@ -106,7 +120,7 @@ final class MigrationCommands {
                 cluster -> {
                     while (true) {
                         try {
-                            createCutover(List.of(), acceptedHashes).run(cluster);
+                            createCutover(positions, List.of(), acceptedHashes).run(cluster);
                             return;
                         } catch (AcceptanceRequiredException e) {
                             if (!acceptedHashes.add(e.getPlan().computeHash())) {
@@ -118,9 +132,9 @@ final class MigrationCommands {
                 isWrite -> scheduler.getMonotonicMs() > deadlineMs);
     }
 
-    private Command createCutover(List<Path> imports, Set<String> acceptedHashes) {
+    private Command createCutover(@Nullable Path positions, List<Path> imports, Set<String> acceptedHashes) {
         var request = new CutoverRequest(
-                applicationId, PaymentsWorkload.INPUT_TOPIC, null, imports, true, false, Set.of(), acceptedHashes);
+                applicationId, PaymentsWorkload.INPUT_TOPIC, positions, imports, true, false, Set.of(), acceptedHashes);
         return cluster -> Cutover.runCutover(cluster, request, null, Optional::empty, output);
     }
 

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.config.ConfigurationException;
 import dev.attest.control.FirstStartOptions;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.FetchedRecords;
@@ -232,7 +233,7 @@ final class WorkerProcess {
         return delayMs;
     }
 
-    /** A disk error before the worker has joined ends the process with that error. Nothing else may. */
+    /** A disk error before the worker has joined ends the process with that error, and so does the refusal of a first start. Nothing else may. */
     private void handleFailure(Throwable failure) {
         if (fileSystem.isKilled()) {
             return;
@@ -243,8 +244,10 @@ final class WorkerProcess {
             environment.recorder().note("start-up failed", name + ": " + failure.getMessage());
             endProcess();
             onExit.run();
-        } else {
-            environment.recorder().recordViolation("WorkerNeverFails", name + " threw " + failure, failure);
+        } else if (failure instanceof ConfigurationException && environment.scenario().damage() != null && String.valueOf(failure.getMessage()).contains("this new application could repeat results")) {
+ environment.recorder().record(new Event.FirstStartRefused(name));
+ endProcess(); onExit.run();
+ } else { environment.recorder().recordViolation("WorkerNeverFails", name + " threw " + failure, failure);
         }
     }
 

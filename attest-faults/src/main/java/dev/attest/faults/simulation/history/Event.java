@@ -98,7 +98,10 @@ public sealed interface Event {
     /** All damage of one instant has been applied. */
     record IncidentEnded() implements Event {}
 
-    /** The operator has completed a recovery. */
+    /** A worker with an empty disk has found results, but none of the application's own records, and has exited. */
+ record FirstStartRefused(String workerName) implements Event {}
+
+ /** The operator has completed a recovery. */
     record LogRepaired() implements Event {}
 
     /** All tasks have run with exact results after the last damage, and after a restart. */

@@ -202,11 +202,13 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
         final Map<TopicPartition, Set<Content>> storedContents = new HashMap<>();
 
-        /** The step that has put each input into the state. */
+        final Set<Step> lineageSteps = new HashSet<>();
+
+ /** The step that has put each input into the state. */
         final Map<ConsumerRecord<byte[], byte[]>, Step> steps = new HashMap<>();
 
         void compareInputs(int task) {
-            for (Step step : history.listLineage(task)) {
+            for (Step step : history.listLineage(task)) { lineageSteps.add(step);
                 for (ConsumerRecord<byte[], byte[]> input : step.listInputs()) {
                     if (steps.put(getOriginal(input), step) != null
                             && !isRepeatAccepted(task, List.of(getOriginal(input)), getCommitTimeMs(step))) {
@@ -332,14 +334,16 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             }
         }
 
-        /** The last copies of the results must be in order, so that readers end with the current totals. */
+        /** The last copies of the results must be in order, so that readers end with the current totals, unless they are of a state whose loss was accepted. */
         private void compareOrder(List<Content> expected, List<ConsumerRecord<byte[], byte[]>> actual) {
             Map<Content, Integer> counts = countContents(expected);
             Set<Content> seen = new HashSet<>();
             int expectedEnd = expected.size();
             for (int index = actual.size() - 1; index >= 0; index--) {
                 Content content = getContent(actual.get(index));
-                if (counts.getOrDefault(content, 0) == 1 && seen.add(content)) {
+                Step step = writingSteps.get(actual.get(index));
+ boolean isAbandoned = step != null && !lineageSteps.contains(step) && isAccepted(Deviation.Kind.LOST_INPUT, content.route.task(), List.of());
+ if (counts.getOrDefault(content, 0) == 1 && !isAbandoned && seen.add(content)) {
                     expectedEnd = expected.subList(0, expectedEnd).lastIndexOf(content);
                     if (expectedEnd < 0) {
                         differences.add(new Difference(
