@@ -77,7 +77,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 check.startSearch(scope.join(), new LostCommitCheck.OutputEnd(name.topic(), id, endOffset), isFenced);
             }
         }
-        check.startSharedSearch(scope.join(), listSharedTopics(control, description));
+        check.startSharedSearch(scope.join(), listSharedTopics(source, control, description));
         reader.waitWhileAdvancing(scheduling, check::pollSearches);
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
@@ -97,9 +97,13 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 : new LostCommits(null, null);
     }
 
-    private static List<String> listSharedTopics(ControlView control, LogDescription description) {
+    /** The control topic can have lost the records that mark an output as shared. */
+ private static List<String> listSharedTopics(ChangelogSource source, ControlView control, LogDescription description) {
+ Agreement agreement = control.getAgreement();
+ Map<String, Definition.TopicRole> roles = agreement == null ? Map.of() : agreement.getDefinition().topics();
         return description.topics().entrySet().stream()
-                .filter(topic -> control.isOutputShared(topic.getValue().id()))
+                .filter(topic -> control.isOutputShared(topic.getValue().id()) || roles.get(topic.getKey()) == Definition.TopicRole.INPUT_AND_OUTPUT
+ || (roles.get(topic.getKey()) == Definition.TopicRole.OUTPUT && topic.getValue().getPartitionCount() != source.getPartitionCount()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -171,7 +175,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                 .map(receipt -> receipt.origin().generation()))
                 .mapToLong(Long::longValue)
                 .reduce(previous == null ? 0 : previous.generation(), Math::max);
-        List<String> sharedTopics = listSharedTopics(log.getControl(), log.getDescription());
+        List<String> sharedTopics = listSharedTopics(log.getSource(), log.getControl(), log.getDescription());
         if (!sharedTopics.isEmpty() && log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             var unused = log.auditHistory(
                     partition,
