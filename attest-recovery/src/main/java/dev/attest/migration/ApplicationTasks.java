@@ -181,12 +181,17 @@ public final class ApplicationTasks implements AutoCloseable {
         session.requestLedgers();
         var unused = readProgress();
         // After a truncation, a later commit has the ledger.
-        return readTasks(task -> changelog.retryAfterTruncation(task, () -> { AtomicReference<byte @Nullable []> value = new AtomicReference<>(); changelog.readCommits( task, Math.max(startOffsets.get(task), changelog.getOffsets(task).start()),
+        return readTasks(task -> changelog.retryAfterTruncation(task, () -> {
+            AtomicReference<byte @Nullable []> value = new AtomicReference<>();
+            changelog.readCommits(
+                    task,
+                    Math.max(startOffsets.get(task), changelog.getOffsets(task).start()),
                     0,
                     commit -> Optional.ofNullable(KeyValueReplay.findWrittenValue(
                                     commit, ImportLedger.STORE_NAME, ImportLedger.getStoreKey()))
                             .ifPresent(value::set));
-            return ImportLedger.decodeValue(value.get()); }));
+            return ImportLedger.decodeValue(value.get());
+        }));
     }
 
     /** Returns the properties of all ledgers. */

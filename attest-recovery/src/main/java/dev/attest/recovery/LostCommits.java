@@ -98,12 +98,16 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     }
 
     /** The control topic can have lost the records that mark an output as shared. */
- private static List<String> listSharedTopics(ChangelogSource source, ControlView control, LogDescription description) {
- Agreement agreement = control.getAgreement();
- Map<String, Definition.TopicRole> roles = agreement == null ? Map.of() : agreement.getDefinition().topics();
+    private static List<String> listSharedTopics(
+            ChangelogSource source, ControlView control, LogDescription description) {
+        Agreement agreement = control.getAgreement();
+        Map<String, Definition.TopicRole> roles =
+                agreement == null ? Map.of() : agreement.getDefinition().topics();
         return description.topics().entrySet().stream()
-                .filter(topic -> control.isOutputShared(topic.getValue().id()) || roles.get(topic.getKey()) == Definition.TopicRole.INPUT_AND_OUTPUT
- || (roles.get(topic.getKey()) == Definition.TopicRole.OUTPUT && topic.getValue().getPartitionCount() != source.getPartitionCount()))
+                .filter(topic -> control.isOutputShared(topic.getValue().id())
+                        || roles.get(topic.getKey()) == Definition.TopicRole.INPUT_AND_OUTPUT
+                        || (roles.get(topic.getKey()) == Definition.TopicRole.OUTPUT
+                                && topic.getValue().getPartitionCount() != source.getPartitionCount()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -1,11 +1,10 @@
 package dev.attest.recovery;
 
-import dev.attest.changelog.LogDamageException;
-import dev.attest.plan.RefusalException;
 import dev.attest.audit.AuditedEpochs;
 import dev.attest.audit.Tear;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
+import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.OutputHeader;
 import dev.attest.changelog.RecentWriters;
 import dev.attest.commit.Participant;
@@ -21,6 +20,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.log.Cursor;
 import dev.attest.log.Log;
 import dev.attest.log.WriteReceipt;
+import dev.attest.plan.RefusalException;
 import dev.attest.protocol.ExclusiveClaim;
 import dev.attest.protocol.Fencer;
 import dev.attest.protocol.OwnershipContext;
@@ -121,7 +121,13 @@ final class OperatorSession implements AutoCloseable {
         if (tear == null) {
             return passed;
         }
-        if (!acceptsLoss) { try { tear.requireExactRepair(); } catch (LogDamageException e) { throw new RefusalException(String.valueOf(e.getMessage())); } }
+        if (!acceptsLoss) {
+            try {
+                tear.requireExactRepair();
+            } catch (LogDamageException e) {
+                throw new RefusalException(String.valueOf(e.getMessage()));
+            }
+        }
         if (tear.needsReceipt()) {
             tear = addReceiptOrigin(tear, passed, acceptsLoss);
         }

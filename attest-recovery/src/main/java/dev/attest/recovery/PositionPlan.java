@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +71,14 @@ final class PositionPlan {
         boolean isFormer = FormerPositions.isFormer(position);
         if (FormerPositions.isUndecided(position)) {
             checkImportOffset(input, target.offset(), keepsOffsets);
- if (!keepsOffsets && target.equals(InputProbe.getStart(log, input)) && log.isNamedAction()) {
-    log.addImpliedLoss(new Loss(Loss.Kind.MISSING_RESULTS, partition, List.of(), "if " + input + " is no copy of the former topic, any records of that one from offset " + FormerPositions.getOriginalOffset(position) + " on are lost"));
- }
+            if (!keepsOffsets && target.equals(InputProbe.getStart(log, input)) && log.isNamedAction()) {
+                log.addImpliedLoss(new Loss(
+                        Loss.Kind.MISSING_RESULTS,
+                        partition,
+                        List.of(),
+                        "if " + input + " is no copy of the former topic, any records of that one from offset "
+                                + FormerPositions.getOriginalOffset(position) + " on are lost"));
+            }
         } else if (isFormer) {
             requireRetainedImports(input);
             requireRetainedStart(input, position);
@@ -354,17 +360,28 @@ final class PositionPlan {
         }
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
         checkEmptyOutput(task, resultsEnd);
- // The audit needs the commits that are lost.
- List<InputRange> gaps = hasDiverged && rewind == null ? task.findGaps(log, handoverEnd) : List.of();
- if (!gaps.isEmpty()) {
-    log.addLoss(new Loss(Loss.Kind.MISSING_RESULTS, partition, gaps, task.output() + " has lost those results, and has later ones"), policy.maySkip());
- }
+        // The audit needs the commits that are lost.
+        List<InputRange> gaps = hasDiverged && rewind == null
+                ? task.findGaps(log, handoverEnd).stream()
+                        .filter(gap -> !isAudited(gap))
+                        .toList()
+                : List.of();
+        if (!gaps.isEmpty()) {
+            log.addLoss(
+                    new Loss(
+                            Loss.Kind.MISSING_RESULTS,
+                            partition,
+                            gaps,
+                            task.output() + " has lost those results, and has later ones"),
+                    policy.maySkip());
+        }
         if (task.lacksResults(log, progress)) {
             planMissingResults(task, resultsEnd);
         } else {
             checkResultsOfDeletedInput(task, resultsEnd);
         }
-        long offset = findReplayStart(task); long startOffset = Math.max(offset, handoverEnd);
+        long offset = findReplayStart(task);
+        long startOffset = Math.max(offset, handoverEnd);
         if (startOffset < resultsEnd) {
             var records = task.inputs().readRecords(startOffset, resultsEnd, Integer.MAX_VALUE);
             boolean canReplay = task.canReplay(records, task.countResultsFrom(startOffset), false);
@@ -372,19 +389,37 @@ final class PositionPlan {
         }
     }
 
+    private boolean isAudited(InputRange gap) {
+        return Stream.concat(
+                        log.getRecovery(partition).lostResults().stream().flatMap(loss -> loss.inputs().stream()),
+                        log.findLostResults(partition).stream()
+                                .flatMap(loss -> loss.listInputRanges(partition).stream()))
+                .anyMatch(range -> range.topic().equals(gap.topic())
+                        && range.startOffset() <= gap.startOffset()
+                        && range.endOffset() >= gap.endOffset());
+    }
+
     /** Returns the position, or the end of the input's lost history if the last result belongs to a later one than the state. */
     private long findReplayStart(TaskResults task) {
         InputPosition position = progress.positions().get(task.input().topic());
         long offset = FormerPositions.getOffset(progress, task.input().topic());
-        InputPosition unread = position == null || offset == 0 || FormerPositions.isFormer(position) ? null : InputProbe.findFirstUnread(log, task.input(), position);
-        return unread != null && unread.offset() < Math.min(offset, task.getEndOffset()) && hasLaterResult(task, unread.offset()) ? unread.offset() : offset;
+        InputPosition unread = position == null || offset == 0 || FormerPositions.isFormer(position)
+                ? null
+                : InputProbe.findFirstUnread(log, task.input(), position);
+        return unread != null
+                        && unread.offset() < Math.min(offset, task.getEndOffset())
+                        && hasLaterResult(task, unread.offset())
+                ? unread.offset()
+                : offset;
     }
 
     /** The input can have lost its end again, so the last result need not have its record. */
     private static boolean hasLaterResult(TaskResults task, long offset) {
         int count = task.countResultsFrom(offset);
-        return count > 0 && task.inputs().readRecords(offset, Long.MAX_VALUE, 1).stream()
-                .anyMatch(record -> task.results().getRecord(count - 1).isResultOf(record, /* comparesTimestamps= */ true));
+        return count > 0
+                && task.inputs().readRecords(offset, Long.MAX_VALUE, 1).stream()
+                        .anyMatch(record ->
+                                task.results().getRecord(count - 1).isResultOf(record, /* comparesTimestamps= */ true));
     }
 
     /** Lost commits can have written results to a former output topic, which readers have seen. */

@@ -297,8 +297,10 @@ public final class Reseed {
                             throw new RefusalException(
                                     "the changelog of task " + partition + " has changed; run the command again");
                         }
-                        if (selection.isLastResort()) { log.updateNotes(partition, Set.of(), Set.of(HaltNote.UNORDERED)); }
-// The note precedes the commit, so that an interruption cannot leave the new state unchecked.
+                        if (selection.isLastResort()) {
+                            log.updateNotes(partition, Set.of(), Set.of(HaltNote.UNORDERED));
+                        }
+                        // The note precedes the commit, so that an interruption cannot leave the new state unchecked.
                         log.updateNotes(
                                 partition,
                                 Set.of(isMirror || !hasLoggedState ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
@@ -330,7 +332,8 @@ public final class Reseed {
 
     /** Returns the notes that no longer apply after the commit of a state with {@code progress}. */
     private static Set<HaltNote> findResolvedNotes(
-            DamagedLog log, int partition, InputProgress progress, ResultPolicy policy) { Set<HaltNote> notes = EnumSet.noneOf(HaltNote.class);
+            DamagedLog log, int partition, InputProgress progress, ResultPolicy policy) {
+        Set<HaltNote> notes = EnumSet.noneOf(HaltNote.class);
         LostImports imports = LostImports.forTask(log, partition);
         if (imports != null && imports.coversNotedImports(progress)) {
             notes.add(HaltNote.IMPORT_ON_DISK);

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.control.HaltNote;
+import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.Evidence;
 import dev.attest.store.InputPosition;
@@ -47,15 +48,28 @@ public final class SetAside {
                 Reseed.haltAfterLostTail(log, inspector, partition);
             }
             InputPosition lostImport = mayRepeatResults ? null : findOnlyCopyOfImport(log, inspector, partition);
+            // The default recovery has offered such a copy to the reseed.
+            if (lostImport != null
+                    && !log.isNamedAction()
+                    && log.getRecovery(partition).lostImports().contains(lostImport)
+                    && isReplaceable(log, partition)) {
+                log.addLoss(
+                        Loss.Kind.MISSING_IMPORTS,
+                        partition,
+                        /* isAccepted= */ false,
+                        "a copy that is not ahead of the log has imports that the changelog and the import topic have lost. Import the rows again afterwards");
+                lostImport = null;
+            }
             if (!mayRepeatResults
                     && partition < log.getSource().getPartitionCount()
                     && log.hasNote(partition, HaltNote.UNORDERED)) {
                 unorderedTasks.add(partition);
             } else if (lostImport != null) {
                 tasksWithLostImports.add(partition);
+                InputPosition position = lostImport;
                 log.addStep(
                         "note that task " + partition + " needs the imports on this disk",
-                        () -> log.updateRecovery(partition, state -> state.withLostImport(lostImport)));
+                        () -> log.updateRecovery(partition, state -> state.withLostImport(position)));
             } else if (mayRepeatResults || isReplaceable(log, partition) || isDamaged(inspector, partition)) {
                 Path copy = path.resolve(Integer.toString(partition));
                 Path target = targetDirectory.resolve(copy.getFileName());

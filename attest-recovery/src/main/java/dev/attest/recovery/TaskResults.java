@@ -1,11 +1,10 @@
 package dev.attest.recovery;
 
-import dev.attest.control.InputRange;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord.PinnedTopic;
+import dev.attest.control.InputRange;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.log.OffsetRange;
@@ -13,6 +12,7 @@ import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputProgress;
 import dev.attest.store.engine.KeyValueReplay;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -204,13 +204,20 @@ record TaskResults(
         ResultFormat format = Objects.requireNonNull(findFormat(log));
         var outputs = new SummaryReader(log, output, record -> parseResult(format, record));
         List<InputRange> gaps = new ArrayList<>();
-        var elections = log.waitForResult("the elections of " + output, log.getSource().getLog().findLeaderChanges(output, 0, outputs.getStartOffset()));
+        var elections = log.waitForResult(
+                "the elections of " + output,
+                log.getSource().getLog().findLeaderChanges(output, 0, outputs.getStartOffset()));
         for (long offset : new TreeSet<>(elections.offsets())) {
             RecordSummary before = outputs.openTail(offset).findRecord(0);
             long start = Math.max(startOffset, before == null ? 0 : before.inputOffset() + 1);
             for (RecordSummary after : outputs.readRecords(offset, Long.MAX_VALUE, 1)) {
-                if ((before != null || outputs.getStartOffset() == 0) && SummaryReader.hasRecords(log, input, start, after.inputOffset())) {
-                    gaps.add(new InputRange(input.topic(), input.partition(), start, after.inputOffset()));
+                if (before != null || outputs.getStartOffset() == 0) {
+                    inputs.readRecords(start, after.inputOffset(), 1)
+                            .forEach(first -> gaps.add(new InputRange(
+                                    input.topic(),
+                                    input.partition(),
+                                    start < inputs.getStartOffset() ? start : first.inputOffset(),
+                                    after.inputOffset())));
                 }
             }
         }

@@ -46,7 +46,8 @@ public final class LogMonitor implements AutoCloseable {
     private @Nullable Request<List<String>> settingsRequest;
     private @Nullable Identity actual;
     private @Nullable String settingsFault;
-    private @Nullable String topicsFault; private boolean hasReadControl;
+    private @Nullable String topicsFault;
+    private boolean hasReadControl;
     private List<Identity> comparedIdentities = List.of();
     private CompletableFuture<?> heartbeatTopicCreation = CompletableFuture.completedFuture(null);
     private long startedTicket;

@@ -2,7 +2,6 @@ package dev.attest.faults.simulation;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
-import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.Topics;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,10 @@ final class Assumptions {
 
     private void inspectCluster() {
         Topics topics = environment.getTopics();
-        boolean hasMatchingResults = !hasLostInput && topics.outputs().stream().filter(topic -> !topics.managed().contains(topic)).anyMatch(this::hasRecords);
+        boolean hasMatchingResults = !hasLostInput
+                && topics.outputs().stream()
+                        .filter(topic -> !topics.managed().contains(topic))
+                        .anyMatch(this::hasRecords);
         looksNew |= !cluster.isStateFlagSet()
                 && cluster.getGroupOffsets().isEmpty()
                 && !hasRecords(topics.getChangelog())

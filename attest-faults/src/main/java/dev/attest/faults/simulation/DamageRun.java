@@ -61,7 +61,8 @@ final class DamageRun {
     private final Assumptions assumptions;
     private final @Nullable MigrationCommands migration;
     private int remainingRecoveryCount;
-    private String lastHaltReason = ""; private long lastRefusalMs = -1;
+    private String lastHaltReason = "";
+    private long lastRefusalMs = -1;
 
     DamageRun(Simulation simulation, History history, InputProducer producer, DamageProfile profile) {
         this.simulation = simulation;
@@ -84,7 +85,10 @@ final class DamageRun {
         environment.recorder().addInvariant(oracle::observeEvent);
         environment.recorder().addInvariant(event -> {
             if (event instanceof Event.VerdictGiven given && given.verdict().kind() == Verdict.Kind.HALT) {
-                lastHaltReason = given.verdict().reason(); } else if (event instanceof Event.FirstStartRefused) { lastRefusalMs = scheduler.getMonotonicMs(); } else if (event instanceof Event.Noted noted && noted.name().equals(RecoverProcess.PRINTED_LINE)) {
+                lastHaltReason = given.verdict().reason();
+            } else if (event instanceof Event.FirstStartRefused) {
+                lastRefusalMs = scheduler.getMonotonicMs();
+            } else if (event instanceof Event.Noted noted && noted.name().equals(RecoverProcess.PRINTED_LINE)) {
                 PrintedLosses.describeKind(noted.detail())
                         .ifPresent(kind -> environment.recorder().note("accepted: " + kind, ""));
                 new PrintedLosses(

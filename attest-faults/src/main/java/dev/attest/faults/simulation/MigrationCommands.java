@@ -1,8 +1,5 @@
 package dev.attest.faults.simulation;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import java.util.ArrayList;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
@@ -21,14 +18,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** Runs {@code attest import} and {@code attest cutover} on a payments job. Each is killed at random steps, and repeated. */
 final class MigrationCommands {
@@ -66,7 +66,10 @@ final class MigrationCommands {
     /** Imports new totals, and ends a pending cut-over. After damage, which no worker need have found yet, the import may fail. */
     void importTotals(boolean awaitsCutover, boolean isLogDamaged) {
         this.isLogDamaged = isLogDamaged;
-        useFile("/totals-" + fileCount++ + ".csv", payments.createImportLines(), (file, directory) -> runCommands(file, directory, awaitsCutover));
+        useFile(
+                "/totals-" + fileCount++ + ".csv",
+                payments.createImportLines(),
+                (file, directory) -> runCommands(file, directory, awaitsCutover));
     }
 
     /** Passes a file with {@code lines} and a temporary directory to {@code action}. */
@@ -74,7 +77,8 @@ final class MigrationCommands {
         try {
             Path directory = Files.createTempDirectory("attest-simulation");
             // The commands write paths and file times to Kafka, so those must be the same in every run of a seed.
-            try (FileSystem files = FileSystems.newFileSystem(directory.resolve("files.zip"), Map.of("create", "true"))) {
+            try (FileSystem files =
+                    FileSystems.newFileSystem(directory.resolve("files.zip"), Map.of("create", "true"))) {
                 Path file = Files.write(files.getPath(name), lines);
                 Files.setLastModifiedTime(file, FileTime.fromMillis(Scheduler.START_EPOCH_MS));
                 action.accept(file, directory);
@@ -104,15 +108,19 @@ final class MigrationCommands {
     }
 
     /** Starts the tasks that have lost their cut-over with their state at the first retained input, and accepts each plan. */
- void repeatCutover() {
-   List<String> lines = new ArrayList<>(List.of("partition,next_offset"));
-   for (int task = 0; task < environment.scenario().taskCount(); task++) {
-     lines.add(task + "," + environment.getPartition(PaymentsWorkload.INPUT_TOPIC, task).getOffsets().start());
-   }
-   useFile("/positions.csv", lines, (positions, directory) -> repeatCutover(positions));
- }
+    void repeatCutover() {
+        List<String> lines = new ArrayList<>(List.of("partition,next_offset"));
+        for (int task = 0; task < environment.scenario().taskCount(); task++) {
+            lines.add(task + ","
+                    + environment
+                            .getPartition(PaymentsWorkload.INPUT_TOPIC, task)
+                            .getOffsets()
+                            .start());
+        }
+        useFile("/positions.csv", lines, (positions, directory) -> repeatCutover(positions));
+    }
 
- private void repeatCutover(Path positions) {
+    private void repeatCutover(Path positions) {
         Set<String> acceptedHashes = new HashSet<>();
         long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
         tryProcess(

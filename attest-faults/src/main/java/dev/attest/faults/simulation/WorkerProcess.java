@@ -244,10 +244,14 @@ final class WorkerProcess {
             environment.recorder().note("start-up failed", name + ": " + failure.getMessage());
             endProcess();
             onExit.run();
-        } else if (failure instanceof ConfigurationException && environment.scenario().damage() != null && String.valueOf(failure.getMessage()).contains("this new application could repeat results")) {
- environment.recorder().record(new Event.FirstStartRefused(name));
- endProcess(); onExit.run();
- } else { environment.recorder().recordViolation("WorkerNeverFails", name + " threw " + failure, failure);
+        } else if (failure instanceof ConfigurationException
+                && environment.scenario().damage() != null
+                && String.valueOf(failure.getMessage()).contains("this new application could repeat results")) {
+            environment.recorder().record(new Event.FirstStartRefused(name));
+            endProcess();
+            onExit.run();
+        } else {
+            environment.recorder().recordViolation("WorkerNeverFails", name + " threw " + failure, failure);
         }
     }
 

@@ -31,7 +31,9 @@ class DamageSimulationTest {
                 "hanging transaction aborted",
                 "import appended",
                 "crash in command: recover a disk",
-                "crash in command: resume", "crash in command: import", "crash in command: cutover",
+                "crash in command: resume",
+                "crash in command: import",
+                "crash in command: cutover",
                 "accepted: missing results",
                 "accepted: repeated results"));
         Damage.ALL.stream()

@@ -99,9 +99,9 @@ public sealed interface Event {
     record IncidentEnded() implements Event {}
 
     /** A worker with an empty disk has found results, but none of the application's own records, and has exited. */
- record FirstStartRefused(String workerName) implements Event {}
+    record FirstStartRefused(String workerName) implements Event {}
 
- /** The operator has completed a recovery. */
+    /** The operator has completed a recovery. */
     record LogRepaired() implements Event {}
 
     /** All tasks have run with exact results after the last damage, and after a restart. */

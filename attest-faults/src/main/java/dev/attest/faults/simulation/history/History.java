@@ -222,8 +222,12 @@ public final class History {
     /** Returns the latest step with the state of {@code header}, and with as many of its offsets and attributes as possible. */
     private @Nullable Step findSource(int partition, CommitHeader header) {
         Comparator<Step> bySimilarity = Comparator.<Step>comparingLong(step -> inputTopics.stream()
-                .filter(topic -> getUnmarkedOffset(step.commit.header(), topic) == getUnmarkedOffset(header, topic)) .count())
- .thenComparingLong(step -> step.commit.header().progress().attributes().entrySet().stream().filter(header.progress().attributes().entrySet()::contains).count());
+                        .filter(topic ->
+                                getUnmarkedOffset(step.commit.header(), topic) == getUnmarkedOffset(header, topic))
+                        .count())
+                .thenComparingLong(step -> step.commit.header().progress().attributes().entrySet().stream()
+                        .filter(header.progress().attributes().entrySet()::contains)
+                        .count());
         return tasks.get(partition).byHash.values().stream()
                 .filter(step -> step.commit.header().getStateDigest() == header.getStateDigest()
                         && step.commit.header().progress().streamTimeMs()

@@ -15,8 +15,10 @@ public final class HaltNamesTheDamage implements Invariant {
         if (event instanceof Event.LogDamaged damaged) {
             damageKinds.add(damaged.kind());
         } else if (event instanceof Event.FirstStartRefused) {
- Invariant.require(damageKinds.stream().anyMatch(kind -> kind.endsWith("_CONTROL")), () -> "the control topic is intact");
- } else if (event instanceof Event.ControlAppended appended
+            Invariant.require(
+                    damageKinds.stream().anyMatch(kind -> kind.endsWith("_CONTROL")),
+                    () -> "the control topic is intact");
+        } else if (event instanceof Event.ControlAppended appended
                 && appended.record() instanceof ControlRecord.Halt halt) {
             String regex = getKindRegex(halt.cause());
             Invariant.require(

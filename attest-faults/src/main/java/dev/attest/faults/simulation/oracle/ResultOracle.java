@@ -204,11 +204,12 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
         final Set<Step> lineageSteps = new HashSet<>();
 
- /** The step that has put each input into the state. */
+        /** The step that has put each input into the state. */
         final Map<ConsumerRecord<byte[], byte[]>, Step> steps = new HashMap<>();
 
         void compareInputs(int task) {
-            for (Step step : history.listLineage(task)) { lineageSteps.add(step);
+            for (Step step : history.listLineage(task)) {
+                lineageSteps.add(step);
                 for (ConsumerRecord<byte[], byte[]> input : step.listInputs()) {
                     if (steps.put(getOriginal(input), step) != null
                             && !isRepeatAccepted(task, List.of(getOriginal(input)), getCommitTimeMs(step))) {
@@ -342,8 +343,10 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             for (int index = actual.size() - 1; index >= 0; index--) {
                 Content content = getContent(actual.get(index));
                 Step step = writingSteps.get(actual.get(index));
- boolean isAbandoned = step != null && !lineageSteps.contains(step) && isAccepted(Deviation.Kind.LOST_INPUT, content.route.task(), List.of());
- if (counts.getOrDefault(content, 0) == 1 && !isAbandoned && seen.add(content)) {
+                boolean isAbandoned = step != null
+                        && !lineageSteps.contains(step)
+                        && isAccepted(Deviation.Kind.LOST_INPUT, content.route.task(), List.of());
+                if (counts.getOrDefault(content, 0) == 1 && !isAbandoned && seen.add(content)) {
                     expectedEnd = expected.subList(0, expectedEnd).lastIndexOf(content);
                     if (expectedEnd < 0) {
                         differences.add(new Difference(

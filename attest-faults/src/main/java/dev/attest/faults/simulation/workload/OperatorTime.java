@@ -48,7 +48,8 @@ final class OperatorTime {
         long ownTimeMs = maxTimestampsMs.merge(record.topic(), record.timestamp(), Math::max);
         long minTimeMs = Math.max(ownTimeMs, minFloorsMs.getOrDefault(record.topic(), 0L));
         // After damage, a record can follow a later one of another input.
- long maxTimeMs = Math.max(Math.max(minTimeMs, isLogDamaged.getAsBoolean() ? timeMs : 0), getCommittedFloorMs(record.topic()));
+        long maxTimeMs = Math.max(
+                Math.max(minTimeMs, isLogDamaged.getAsBoolean() ? timeMs : 0), getCommittedFloorMs(record.topic()));
         if (callTimeMs < Math.max(minTimeMs, timeMs) || callTimeMs > maxTimeMs) {
             throw new AssertionError(describeCall(record, callTimeMs) + "; expected " + minTimeMs + " to " + maxTimeMs
                     + ", and at least the previous call's " + timeMs);

@@ -119,12 +119,17 @@ final class OrdersModel implements TaskModel {
         TaskModel.checkEqual(
                 expectedSales.stream().map(this::omitRaisedTime).sorted().toList(),
                 selectTopic(outputs, SALES_TOPIC)
-                        .map(OrdersModel::describeSale).map(this::omitRaisedTime).sorted()
+                        .map(OrdersModel::describeSale)
+                        .map(this::omitRaisedTime)
+                        .sorted()
                         .toList(),
-                () -> "the list of sales"); }
+                () -> "the list of sales");
+    }
 
- /** A task whose input was moved back sends no record below its earlier promise. */
- private String omitRaisedTime(String sale) { return isLogDamaged.getAsBoolean() ? sale.substring(0, sale.lastIndexOf(", time ")) : sale; }
+    /** A task whose input was moved back sends no record below its earlier promise. */
+    private String omitRaisedTime(String sale) {
+        return isLogDamaged.getAsBoolean() ? sale.substring(0, sale.lastIndexOf(", time ")) : sale;
+    }
 
     @Override
     public void checkState(CommittedState state) {
