@@ -191,7 +191,7 @@ class RestoreIT {
     @Test
     void csvThatIsCutInsideItsLastUnquotedFieldIsRefused() throws IOException {
         String header = "merchant_id,currency,payment_count,total_minor\n";
-        String rows = "m".repeat(230) + ",EUR,5,1200\n" + "n".repeat(215) + ",EUR,5,1200\n";
+        String rows = "m".repeat(230) + ",EUR,5,1200\n" + "n".repeat(214) + ",EUR,5,1200\n";
         Path file = Files.writeString(directory.resolve("unquoted.csv"), (header + rows).substring(0, 512));
         assertThat(file).content().endsWith(",EUR,5,12");
 
