@@ -69,8 +69,8 @@ record CopySelection(
                 || acceptLoss(
                         Loss.Kind.INCOMPLETE_STATE,
                         List.of(),
-                        input + " is not ahead of " + newer
-                                + ". If no disk is, --repeat-results accepts the newest one");
+                        input + " does not extend " + newer
+                                + ". If no disk does, --repeat-results accepts the newest one");
     }
 
     /** Like {@link #acceptLoss}, for a copy that is ahead of the results. */

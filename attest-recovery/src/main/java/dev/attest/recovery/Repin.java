@@ -73,7 +73,8 @@ public final class Repin {
             return;
         }
         if (!listMissingTopics(log).isEmpty()) {
-            throw new RefusalException("create these topics first: " + listMissingTopics(log));
+            throw new RefusalException("create these topics first: " + listMissingTopics(log)
+                    + ". To create the application's own topics, start one worker and stop it");
         }
 
         List<Identity> pinned = log.getControl().getIdentities();

@@ -71,6 +71,7 @@ public final class SetAside {
                         "note that task " + partition + " needs the imports on this disk",
                         () -> log.updateRecovery(partition, state -> state.withLostImport(position)));
             } else if (mayRepeatResults || isReplaceable(log, partition) || isDamaged(inspector, partition)) {
+                checkLostInput(log, inspector, partition);
                 Path copy = path.resolve(Integer.toString(partition));
                 Path target = targetDirectory.resolve(copy.getFileName());
                 log.addStep("move " + copy + " to " + target + ", because " + verdict.reason(), () -> {
@@ -93,6 +94,16 @@ public final class SetAside {
                             + " from this disk, with --skip-results if it is ahead of the results, or pass --repeat-results and import the rows again");
         }
         return isComplete;
+    }
+
+    private static void checkLostInput(DamagedLog log, TaskInspector inspector, int partition) {
+        TaskReport.Content content = inspector.inspectTask(partition).content();
+        CommitHeader last = content == null || partition >= log.getSource().getPartitionCount()
+                ? null
+                : log.findLastCommit(partition);
+        if (content != null && last != null) {
+            LostInput.checkCopy(log, partition, content.commit().header().progress(), last);
+        }
     }
 
     /** No reseed can use such a copy. */

@@ -16,9 +16,11 @@ import dev.attest.recovery.ResultPolicy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -203,6 +205,27 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         acceptLoss(Loss.Kind.MISSING_RESULTS, 0, getInputEnd());
 
         assertNextTotal(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inputThatIsLostTogetherWithItsCommitsIsPrinted(boolean hasDisk) {
+        long inputOffset = getInputEnd();
+        long outputOffset = output.getOffsets().end();
+        processPayment("lost", 1);
+        environment.getPartition(input, 0).truncateTo(inputOffset);
+        output.truncateTo(outputOffset);
+        changelog.truncateTo(keptEndOffset);
+        RecoverProcess process = createProcess();
+        process.setPublishedOffsets(Map.of(new TopicPartition(input, 0), inputOffset + 1));
+        Consumer<Recovery> command =
+                hasDisk ? recovery -> recovery.recoverDisk(StateDisk.DIRECTORY) : Recovery::resumeTasks;
+
+        var failure = catchThrowableOfType(
+                AcceptanceRequiredException.class, () -> process.runCommand(acceptedHashes, command));
+
+        assertThat(failure).as("the request for an acceptance").isNotNull();
+        assertLoss(failure.getPlan(), Loss.Kind.INCOMPLETE_STATE, inputOffset, inputOffset + 1);
     }
 
     @Test

@@ -1,0 +1,67 @@
+package dev.attest.recovery;
+
+import dev.attest.control.Definition;
+import dev.attest.control.InputRange;
+import dev.attest.control.RecoveryState.StateSource;
+import dev.attest.plan.Loss;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+
+/** Finds input that lost commits had processed and that its topic has lost too, so that only its producer can send it again. */
+final class LostInput {
+    private LostInput() {}
+
+    /** Adds the loss of such input that the copy at {@code disk} has, and the log's state at {@code last} lacks. */
+    static void checkCopy(DamagedLog log, int task, InputProgress disk, CommitHeader last) {
+        disk.positions().forEach((topic, position) -> {
+            TopicPartition input = new TopicPartition(topic, task);
+            if (isExternalInput(log, input, disk) && !FormerPositions.isFormer(position)) {
+                InputPosition unread = InputProbe.findFirstUnread(log, input, position);
+                addLoss(log, input, last, unread == null ? 0 : unread.offset(), position.offset());
+            }
+        });
+    }
+
+    /** Like {@link #checkCopy}, for the consumer group's offsets. They have no leader epoch, so they show only a shorter input. */
+    static void checkPublishedOffsets(DamagedLog log, int task, CommitHeader last) {
+        log.findLaterPublishedOffsets(task, last.progress()).forEach((topic, offset) -> {
+            TopicPartition input = new TopicPartition(topic, task);
+            if (isExternalInput(log, input, last.progress())) {
+                addLoss(log, input, last, InputProbe.getOffsets(log, input).end(), offset);
+            }
+        });
+    }
+
+    /** Imports and stages have checks of their own, and so has a recreated topic. */
+    private static boolean isExternalInput(DamagedLog log, TopicPartition input, InputProgress progress) {
+        var topic = log.getDescription().topics().get(input.topic());
+        var agreement = log.getControl().getAgreement();
+        LostImports imports = LostImports.forTask(log, input.partition());
+        return topic != null
+                && topic.id().equals(progress.topicIds().get(input.topic()))
+                && (imports == null || !imports.partition().equals(input))
+                && (agreement == null
+                        || agreement.getDefinition().topics().get(input.topic()) == Definition.TopicRole.INPUT);
+    }
+
+    private static void addLoss(
+            DamagedLog log, TopicPartition input, CommitHeader last, long startOffset, long endOffset) {
+        // An operator's commit can have moved the position back, while the state has kept that input.
+        StateSource source = log.findStateSource(input.partition());
+        long stateOffset = Math.max(
+                FormerPositions.getOffset(last.progress(), input.topic()),
+                source == null ? 0 : source.offsets().getOrDefault(input.topic(), 0L));
+        long firstOffset = Math.max(startOffset, stateOffset);
+        if (firstOffset < endOffset) {
+            log.addImpliedLoss(
+                    new Loss(
+                            Loss.Kind.INCOMPLETE_STATE,
+                            input.partition(),
+                            List.of(new InputRange(input.topic(), input.partition(), firstOffset, endOffset)),
+                            "lost commits had processed the records that had those offsets, and the input has lost them too. Send them again"));
+        }
+    }
+}
