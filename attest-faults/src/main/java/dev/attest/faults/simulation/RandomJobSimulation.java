@@ -128,10 +128,10 @@ final class RandomJobSimulation {
         simulation.runFaults(
                 environment.scenario().faults(),
                 JobInput.computePeriodMs(inputs) + environment.scenario().faultPeriodMs() / 8);
-        correctClocks();
         awaitResults();
     }
 
+    /** Idle time and a jump of time wait for a slow worker clock, which a process can also have that starts after the faults. */
     private void correctClocks() {
         simulation
                 .getFleet()
@@ -157,11 +157,8 @@ final class RandomJobSimulation {
         long deadlineMs = lastActivityMs + PROGRESS_TIMEOUT_MS;
         while (checkResults().isPresent() || !isIdle()) {
             long resultCount = oracle.getResultCount();
+            correctClocks();
             simulation.runFor(POLL_INTERVAL_MS);
-            if (job.getSettings().advancesWhenIdle()) {
-                // Idle time waits for a slow worker clock, which a process can also have that starts after the faults.
-                correctClocks();
-            }
             if (oracle.getResultCount() > resultCount) {
                 deadlineMs = getScheduler().getMonotonicMs() + PROGRESS_TIMEOUT_MS;
             } else if (getScheduler().getMonotonicMs() > deadlineMs) {
