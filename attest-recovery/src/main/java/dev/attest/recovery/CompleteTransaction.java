@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.Tear;
 import dev.attest.control.Agreement;
@@ -66,8 +68,7 @@ public final class CompleteTransaction {
                                 hanging.partition().partition(),
                                 hanging.partition() + " has lost its end",
                                 new HaltCause.LostCommits())
-                        .withNotes(Set.of(HaltNote.DIVERGED)));
-            }
+                        .withNotes(Set.of(HaltNote.DIVERGED))); } else { checkLaterResults(log, hanging); }
             log.addStep(
                     "end the hanging transaction at offset " + hanging.startOffset() + " of " + hanging.partition(),
                     () -> endTransaction(log, hanging));
@@ -78,7 +79,28 @@ public final class CompleteTransaction {
         }
     }
 
-    /** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
+    /** Without its commit, no audit finds that an aborted transaction had results, and later ones hide their absence. */
+ private static void checkLaterResults(DamagedLog log, HangingTransaction hanging) {
+   TopicPartition output = hanging.partition();
+   int task = output.partition();
+   if (log.getPartitionCount(output.topic()) == log.getSource().getPartitionCount()
+        && (log.hasNote(task, HaltNote.DIVERGED) || log.findLastCommit(task) == null) && hasCommitMarker(log, output, hanging.startOffset())) {
+     log.addImpliedLoss(new Loss(Loss.Kind.MISSING_RESULTS, task, List.of(), "the changelog has lost the commits that show whether the transaction at offset " + hanging.startOffset() + " of " + output + " had committed, and later results follow it"));
+   }
+ }
+
+ private static boolean hasCommitMarker(DamagedLog log, TopicPartition partition, long startOffset) {
+   long endOffset = InputProbe.getOffsets(log, partition).end();
+   for (long offset = startOffset; offset < endOffset; ) {
+      BatchPage page = log.waitForResult("offset " + offset + " of " + partition, log.getSource().getLog().readBatches(partition, offset));
+      if (page.batches().stream().anyMatch(batch -> batch.kind() == BatchHeader.Kind.COMMIT)) { return true; }
+      offset = page.nextOffset();
+      endOffset = Math.min(endOffset, page.highWatermark());
+   }
+   return false;
+ }
+
+ /** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
     private static Optional<HangingTransaction> findForgottenTransaction(DamagedLog log, TopicPartition partition) {
         Agreement agreement = log.getControl().getAgreement();
         Definition.TopicRole role =
@@ -87,11 +109,7 @@ public final class CompleteTransaction {
         if (!isChangelog && (role == null || role == Definition.TopicRole.INPUT)) {
             return Optional.empty();
         }
-        Optional<HangingTransaction> found = log.waitForResult(
-                        "the first open transaction of " + partition, log.findFirstOpenProducer(partition))
-                .filter(id -> log.waitForResult(
-                        "the transaction coordinators", log.getSource().getLog().isForgottenProducer(id)))
-                .flatMap(id -> log.findHangingTransaction(partition, List.of(id)));
+        Optional<HangingTransaction> found = log.findForgottenTransaction(partition);
         found.filter(hanging -> !isChangelog && role == Definition.TopicRole.OUTPUT)
                 .ifPresent(hanging -> log.addImpliedLoss(new Loss(
                         Loss.Kind.ABORTED_RECORDS,

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.util.Set;
+import dev.attest.control.HaltNote;
 import dev.attest.audit.AuditedEpochs;
 import dev.attest.audit.Tear;
 import dev.attest.changelog.Changelog;
@@ -278,6 +280,10 @@ final class OperatorSession implements AutoCloseable {
     void commitRecords(Consumer<Consumer<CommitRecord>> source) {
         CommitHeader parent = chain.parent();
         if (parent != null && log.findStateSource(changelog.partition()) == null) {
+ // The new commit supersedes the evidence in the outputs.
+ if (!log.hasNote(changelog.partition(), HaltNote.DIVERGED) && LostCommits.hasEvidence(log, changelog.partition())) {
+   log.updateNotes(changelog.partition(), Set.of(HaltNote.DIVERGED), Set.of());
+ }
             log.setStateSource(
                     changelog.partition(),
                     StateOrder.describeSource(parent, log.getSource().getIdentity(changelog.partition())));

@@ -45,14 +45,7 @@ final class PositionPlan {
         progress = FormerPositions.getProgress(log, partition, last);
         hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                || LostCommits.findEvidence(
-                                        log.getSource(),
-                                        log.getControl(),
-                                        log.getDescription(),
-                                        partition,
-                                        log.isFenced(partition))
-                                .describeLoss()
-                        != null;
+                || LostCommits.hasEvidence(log, partition);
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
         wasMoved = log.hasNote(partition, HaltNote.MOVED);
     }
