@@ -2,6 +2,7 @@ package dev.attest.plan;
 
 import dev.attest.store.io.RecordCodec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,8 +34,14 @@ public record Plan(
 
     /** Returns the hash of the observations and the losses, by which an operator accepts this plan and no other. */
     public String computeHash() {
+        // Concurrent audits end in any order.
+        List<Loss> sortedLosses =
+                losses.stream().sorted(Comparator.comparing(Loss::toString)).toList();
         return HexFormat.of()
-                .formatHex(DigestUtils.sha256(HASH_CODEC.encode(new HashInput(observations, losses))), 0, HASH_BYTES);
+                .formatHex(
+                        DigestUtils.sha256(HASH_CODEC.encode(new HashInput(observations, sortedLosses))),
+                        0,
+                        HASH_BYTES);
     }
 
     /** Throws {@link RefusalException} unless {@link #refusals} is empty. */

@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.log.BatchHeader;
-import dev.attest.log.BatchPage;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.Tear;
 import dev.attest.control.Agreement;
@@ -9,6 +7,9 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
+import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.Topics;
 import dev.attest.plan.Loss;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Ends the transactions of halted tasks that have lost a marker, or that Kafka has ended both ways. */
 public final class CompleteTransaction {
@@ -68,7 +70,10 @@ public final class CompleteTransaction {
                                 hanging.partition().partition(),
                                 hanging.partition() + " has lost its end",
                                 new HaltCause.LostCommits())
-                        .withNotes(Set.of(HaltNote.DIVERGED))); } else { checkLaterResults(log, hanging); }
+                        .withNotes(Set.of(HaltNote.DIVERGED)));
+            } else {
+                checkLaterResults(log, hanging);
+            }
             log.addStep(
                     "end the hanging transaction at offset " + hanging.startOffset() + " of " + hanging.partition(),
                     () -> endTransaction(log, hanging));
@@ -79,32 +84,55 @@ public final class CompleteTransaction {
         }
     }
 
-    /** Without its commit, no audit finds that an aborted transaction had results, and later ones hide their absence. */
- private static void checkLaterResults(DamagedLog log, HangingTransaction hanging) {
-   TopicPartition output = hanging.partition();
-   int task = output.partition();
-   if (log.getPartitionCount(output.topic()) == log.getSource().getPartitionCount()
-        && (log.hasNote(task, HaltNote.DIVERGED) || log.findLastCommit(task) == null) && hasCommitMarker(log, output, hanging.startOffset())) {
-     log.addImpliedLoss(new Loss(Loss.Kind.MISSING_RESULTS, task, List.of(), "the changelog has lost the commits that show whether the transaction at offset " + hanging.startOffset() + " of " + output + " had committed, and later results follow it"));
-   }
- }
-
- private static boolean hasCommitMarker(DamagedLog log, TopicPartition partition, long startOffset) {
-   long endOffset = InputProbe.getOffsets(log, partition).end();
-   for (long offset = startOffset; offset < endOffset; ) {
-      BatchPage page = log.waitForResult("offset " + offset + " of " + partition, log.getSource().getLog().readBatches(partition, offset));
-      if (page.batches().stream().anyMatch(batch -> batch.kind() == BatchHeader.Kind.COMMIT)) { return true; }
-      offset = page.nextOffset();
-      endOffset = Math.min(endOffset, page.highWatermark());
-   }
-   return false;
- }
-
- /** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
-    private static Optional<HangingTransaction> findForgottenTransaction(DamagedLog log, TopicPartition partition) {
+    /** After the loss of the control topic, only the commits name the outputs. */
+    private static Definition.@Nullable TopicRole findRole(DamagedLog log, String topic) {
         Agreement agreement = log.getControl().getAgreement();
-        Definition.TopicRole role =
-                agreement == null ? null : agreement.getDefinition().topics().get(partition.topic());
+        if (agreement != null) {
+            return agreement.getDefinition().topics().get(topic);
+        }
+        return IntStream.range(0, log.getSource().getPartitionCount())
+                        .mapToObj(log::findLastCommit)
+                        .anyMatch(last -> last != null
+                                && OutputPartitionCounts.parseCounts(last.progress())
+                                        .containsKey(topic))
+                ? Definition.TopicRole.OUTPUT
+                : null;
+    }
+
+    /** Without its commit, no audit finds that an aborted transaction had results, and later ones hide their absence. */
+    private static void checkLaterResults(DamagedLog log, HangingTransaction hanging) {
+        TopicPartition output = hanging.partition();
+        int task = output.partition();
+        if (log.getPartitionCount(output.topic()) == log.getSource().getPartitionCount()
+                && (log.hasNote(task, HaltNote.DIVERGED) || log.findLastCommit(task) == null)
+                && hasCommitMarker(log, output, hanging.startOffset())) {
+            log.addImpliedLoss(new Loss(
+                    Loss.Kind.MISSING_RESULTS,
+                    task,
+                    List.of(),
+                    "the changelog has lost the commits that show whether the transaction at offset "
+                            + hanging.startOffset() + " of " + output + " had committed, and later results follow it"));
+        }
+    }
+
+    private static boolean hasCommitMarker(DamagedLog log, TopicPartition partition, long startOffset) {
+        long endOffset = InputProbe.getOffsets(log, partition).end();
+        for (long offset = startOffset; offset < endOffset; ) {
+            BatchPage page = log.waitForResult(
+                    "offset " + offset + " of " + partition,
+                    log.getSource().getLog().readBatches(partition, offset));
+            if (page.batches().stream().anyMatch(batch -> batch.kind() == BatchHeader.Kind.COMMIT)) {
+                return true;
+            }
+            offset = page.nextOffset();
+            endOffset = Math.min(endOffset, page.highWatermark());
+        }
+        return false;
+    }
+
+    /** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
+    private static Optional<HangingTransaction> findForgottenTransaction(DamagedLog log, TopicPartition partition) {
+        Definition.TopicRole role = findRole(log, partition.topic());
         boolean isChangelog = partition.topic().equals(log.getTopics().getChangelog());
         if (!isChangelog && (role == null || role == Definition.TopicRole.INPUT)) {
             return Optional.empty();

@@ -388,13 +388,14 @@ public final class DamagedLog implements AutoCloseable {
     }
 
     /** Like {@link #findHangingTransaction}, for any producer that Kafka has forgotten. Nothing shows whose it is. */
- Optional<HangingTransaction> findForgottenTransaction(TopicPartition partition) {
-  return waitForResult("the first open transaction of " + partition, findFirstOpenProducer(partition))
-                .filter(id -> waitForResult("the transaction coordinators", source.getLog().isForgottenProducer(id)))
+    Optional<HangingTransaction> findForgottenTransaction(TopicPartition partition) {
+        return waitForResult("the first open transaction of " + partition, findFirstOpenProducer(partition))
+                .filter(id -> waitForResult(
+                        "the transaction coordinators", source.getLog().isForgottenProducer(id)))
                 .flatMap(id -> findHangingTransaction(partition, List.of(id)));
- }
+    }
 
- /** Gives the producer ID of the transaction that holds the last stable offset. */
+    /** Gives the producer ID of the transaction that holds the last stable offset. */
     CompletableFuture<Optional<Long>> findFirstOpenProducer(TopicPartition partition) {
         return source.getLog()
                 .findOldestOpenProducer(partition)
@@ -407,7 +408,9 @@ public final class DamagedLog implements AutoCloseable {
 
     /** No {@code read_committed} reader passes a hanging transaction. */
     void requireReadable(TopicPartition partition) {
-        findHangingTransaction(partition, listProducerIds(partition.partition())).or(() -> findForgottenTransaction(partition)).ifPresent(hanging -> {
+        findHangingTransaction(partition, listProducerIds(partition.partition()))
+                .or(() -> findForgottenTransaction(partition))
+                .ifPresent(hanging -> {
                     throw new RefusalException(
                             partition + " has lost the marker of the transaction at offset " + hanging.startOffset()
                                     + ". Run 'attest recover apply' or 'attest recover complete-transaction', which ends it");

@@ -113,10 +113,12 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     }
 
     static boolean hasEvidence(DamagedLog log, int partition) {
- return findEvidence(log.getSource(), log.getControl(), log.getDescription(), partition, log.isFenced(partition)).describeLoss() != null;
- }
+        return findEvidence(log.getSource(), log.getControl(), log.getDescription(), partition, log.isFenced(partition))
+                        .describeLoss()
+                != null;
+    }
 
- /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */
+    /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */
     static boolean hasLostReceipt(DamagedLog log, int partition) {
         return findReceiptOrigin(log, partition, /* barrierOffset= */ 0) == null;
     }

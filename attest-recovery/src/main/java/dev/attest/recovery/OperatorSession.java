@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.Set;
-import dev.attest.control.HaltNote;
 import dev.attest.audit.AuditedEpochs;
 import dev.attest.audit.Tear;
 import dev.attest.changelog.Changelog;
@@ -15,6 +13,7 @@ import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlView;
+import dev.attest.control.HaltNote;
 import dev.attest.control.Logged;
 import dev.attest.control.Roster;
 import dev.attest.control.TaskControl;
@@ -44,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -280,10 +280,11 @@ final class OperatorSession implements AutoCloseable {
     void commitRecords(Consumer<Consumer<CommitRecord>> source) {
         CommitHeader parent = chain.parent();
         if (parent != null && log.findStateSource(changelog.partition()) == null) {
- // The new commit supersedes the evidence in the outputs.
- if (!log.hasNote(changelog.partition(), HaltNote.DIVERGED) && LostCommits.hasEvidence(log, changelog.partition())) {
-   log.updateNotes(changelog.partition(), Set.of(HaltNote.DIVERGED), Set.of());
- }
+            // The new commit supersedes the evidence in the outputs.
+            if (!log.hasNote(changelog.partition(), HaltNote.DIVERGED)
+                    && LostCommits.hasEvidence(log, changelog.partition())) {
+                log.updateNotes(changelog.partition(), Set.of(HaltNote.DIVERGED), Set.of());
+            }
             log.setStateSource(
                     changelog.partition(),
                     StateOrder.describeSource(parent, log.getSource().getIdentity(changelog.partition())));

@@ -1,8 +1,10 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.TableLoad;
 import dev.attest.log.InputGaps;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +48,29 @@ final class PositionPlan {
         progress = FormerPositions.getProgress(log, partition, last);
         hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                || LostCommits.hasEvidence(log, partition);
+                || LostCommits.hasEvidence(log, partition)
+                || mayHaveUnauditedLoss();
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
         wasMoved = log.hasNote(partition, HaltNote.MOVED);
+    }
+
+    /** A broken chain lacks commits, so no audit can show that an election in an output has kept their results. */
+    private boolean mayHaveUnauditedLoss() {
+        int taskCount = log.getSource().getPartitionCount();
+        return log.findCause(partition) instanceof HaltCause.BrokenChain
+                && OutputPartitionCounts.parseCounts(progress).keySet().stream()
+                        .flatMap(topic -> IntStream.range(0, log.getPartitionCount(topic))
+                                .filter(index -> index == partition
+                                        || log.getPartitionCount(topic) != taskCount
+                                        || progress.positions().containsKey(topic))
+                                .mapToObj(index -> new TopicPartition(topic, index)))
+                        .anyMatch(output -> log.waitForResult(
+                                                "the elections of " + output,
+                                                log.getSource()
+                                                        .getLog()
+                                                        .findLeaderChanges(output, Integer.MAX_VALUE, -1))
+                                        .currentEpoch()
+                                > 0);
     }
 
     InputProgress getProgress() {

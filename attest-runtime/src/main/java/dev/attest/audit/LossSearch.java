@@ -187,7 +187,7 @@ final class LossSearch {
                     trace.batches().isEmpty()
                             ? Math.min(span.epochEnd(), span.endOffset())
                             : trace.batches().get(0).baseOffset(),
-                    !isDeleted || span.isAudited() || span.epochEnd() > trace.gapEndOffset());
+                    !isDeleted || span.isAudited());
             lacksLostCommit = !transaction.hasCommitRecord();
             isLossUnbounded = !requiresProof;
         }

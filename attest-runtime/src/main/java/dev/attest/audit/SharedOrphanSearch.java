@@ -83,9 +83,10 @@ final class SharedOrphanSearch {
                 .thenCompose(done -> search.removeForeignProducers())
                 .thenCompose(done -> search.readEach(search.changelogs, search::countIndexedRecords))
                 .thenApply(done -> search.candidates.entrySet().stream()
-                        .findFirst()
                         .map(orphan -> Map.entry(
-                                orphan.getKey().output(), orphan.getValue().firstOffset())));
+                                orphan.getKey().output(), orphan.getValue().firstOffset()))
+                        // A plan's hash covers the finding.
+                        .min(Comparator.comparing(Object::toString)));
     }
 
     private CompletableFuture<Void> readEach(

@@ -4,6 +4,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.log.Topics;
 import dev.attest.testkit.simulation.SimulatedCluster;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the states that docs/guarantees.md excludes. A run ends at the first one, and is counted under its name. */
@@ -22,7 +23,12 @@ final class Assumptions {
     }
 
     private void inspectCluster() {
-        Topics topics = environment.getTopics();
+        // Applications may share a dead-letter topic, so its records are no evidence.
+        Topics topics = environment
+                .workload()
+                .getProgram()
+                .retainDeadLetterTopic(Set.of())
+                .getTopics();
         boolean hasMatchingResults = !hasLostInput
                 && topics.outputs().stream()
                         .filter(topic -> !topics.managed().contains(topic))
