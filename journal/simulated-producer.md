@@ -26,7 +26,34 @@ sequence numbers, as a leader does. A producer's failure that no broker can caus
 - It had no transactions without records, which every acquisition can begin. A tear now waits for one with records.
 - A test of a lost last record passed only because one input was still unprocessed. The task halts there, as it should.
 
+## Cost
+
+Both comparisons ran on a shared machine at a load average of 90 to 190, and the newer build also has other changes.
+
+| | Before | After |
+| --- | --- | --- |
+| Simulation, 80 seeds, one run: CPU time | 357 s | 383 s |
+| The same, per crash | 170 ms | 174 ms |
+| Real writer: CPU time of its threads per commit, ms | 4.1, 3.9, 4.1, 3.9 | 4.3, 4.3, 4.9, 3.9 |
+| Median commit, ms | 30, 18, 17, 16 | 16, 15, 24, 14 |
+
+The real runs alternated on one broker: 300 commits of 404 records in 8 partitions, after 300 for the warm-up, which leaves much of
+the code interpreted. The mean CPU time is 8% higher, and the ranges overlap. An idle machine must decide whether that is real.
+
+## Mutations
+
+| Mutation | Property that fails | Seed |
+| --- | --- | --- |
+| `producer-sequence` | `EveryInputGetsItsResult` | 6 |
+| `producer-lost-response` | `HaltsOnlyOnDamage` | 9 |
+| `producer-timer` | `PlacementSettles` | 4 |
+| `producer-repeated-commit` | `StoreReceivesOnlyCommittedRecords` | 9 |
+| `tear-confirmation`, which needed real brokers before | `StoreReceivesOnlyCommittedRecords` | 1 |
+
+Whether a test on real brokers also catches the first four was not tried.
+
 ## Not simulated
 
 Connections and their handshakes, stale metadata, the bytes of a batch, and markers that Kafka 4.3 skips. The wait for markers
-runs, but their repair does not.
+runs, but their repair does not. A repeated commit or registration is confirmed as on Kafka, but the simulated coordinator
+never answers one from unreplicated state, so only the models and `UnreplicatedCoordinatorIT` can check that rule.
