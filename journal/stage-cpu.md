@@ -9,3 +9,16 @@
 **Change.** Waiting records are runs of ascending keys in a `long[]`, one for each sorted part of a fetched batch. The run with the lowest key stays outside the heap of runs. The records of that run that precede all others are deserialized as one group. The pauses fell to 2.8 s, and the removal to 2.3%. Both changes were measured together, once.
 
 **The measurement was the larger problem.** With a load average of 80 to 180 on 32 cores, the same unordered job took 3.7 to 5.8 µs for each record. The compiler thread used as much CPU time as the task's thread even after three million records, so the ratio then says how much code there is to compile.
+
+**Single runs with the default warm-up** of three million records, on that machine. The last two ran with a profiler.
+
+| Stages | Runs of keys | CPU in µs, unordered and ordered | Median wait in ms, ordered |
+| --- | --- | --- | --- |
+| 1 | No | 5.2, 8.1 | 299 |
+| 2 | No | 5.8, 20.6 | 400 |
+| 2 | No | 5.7, 14.5 | 410 |
+| 2 | Yes | 3.7, 16.4 | 432 |
+
+So the change shows no gain in total CPU time that exceeds the noise. With a warm-up of only 60,000 records, on a later build, the ordered waits were 328 to 619 ms and 480 to 644 ms. I did not find out whether the compiler, the load or that build causes the difference.
+
+**Left in the profile.** Creating, encoding and removing the header is about 13% of the samples, and selecting the operator's next call for each record about 17%.
