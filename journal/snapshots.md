@@ -47,6 +47,27 @@ Two snapshots are less redundant than they look, because they share all old file
 
 A commit without a store's section, such as an operator's, cannot prove a sweep. A transfer then just tries later, but a snapshot of such a commit would be a backup that cannot be loaded. So each snapshot begins with a commit of its own, and the upload makes the receiver's checks against the changelog's record.
 
+## Restore in place
+
+A snapshot is one more `CopySource` of the recovery's reseed, and the resume then aligns it with the results as it does an old disk. One check had to go: a disk that is behind the consumer group is refused because a newer disk may exist, but a snapshot always is behind.
+
+The hard part was that the workers keep running. Only a starting worker knows the program's topics and their settings, and a repin needs stopped workers, because one that has not noticed the loss can claim again after the fence.
+
+| Option | Why not |
+| --- | --- |
+| The command creates the topics | It knows neither a library job's topics nor their settings |
+| Repin beside workers that report the fault | It needs proof that every worker does, and is a second, less tested path through the recovery |
+| A worker restarts whenever a topic is missing | With all evidence gone, that would begin a new application without an operator |
+| A record on the control topic | That topic can be the lost one |
+
+So the signal is an object in the store, which only a worker with a fault reads. It acts on a change of the object, not on its time, so no clock matters, and the command repeats it. For the repin the signal holds the workers stopped, and the ordinary check for stopped workers decides.
+
+With intact disks, the first simulated restore had no standby 30 s after it: a foreign copy counts as blocked, and the coordinator avoids a blocked copy for 5 minutes. Such a copy is no longer reported as blocked while its task is halted or after a restore, if the worker has a store.
+
+I first let a job with a repartition stage restore too, behind the plan's acceptance. In 4 of 360 simulated runs with damage, the orders job then made calls at other stream times than its specification, which no plan had printed. It is now refused.
+
+The state still passes through the changelog, written by one process. A commit that only names the old snapshot would let the workers load it in parallel, but the manifest names the former topic ID and offsets, and the new changelog lacks the commit that proves it. That is not built.
+
 ## S3
 
 SeaweedFS 4.18 rejected some uploads with the SDK's default checksum trailers (`payload checksum does not match`), mostly concurrent ones. With another endpoint than Amazon's, the store sends checksums only where required; the read-back covers the rest. For its first 15 s, that server also delays writes that need a volume, which looked like a hang of the test's proxy.

@@ -7,6 +7,10 @@ import dev.attest.api.QuerySpec;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.FirstStartOptions;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.snapshot.RestoreSignal;
+import dev.attest.snapshot.RestoreWatch;
+import dev.attest.snapshot.SnapshotService;
 import dev.attest.task.WorkerListener;
 import dev.attest.worker.Worker;
 import dev.attest.worker.WorkerStatus;
@@ -21,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker that {@link Attest#start} has started. Thread-safe. */
 public final class RunningWorker implements AutoCloseable {
+
+    private static final long MAX_HOLD_MS = 300_000;
 
     private final ApplicationProgram program;
     private final AttestConfig config;
@@ -79,6 +85,9 @@ public final class RunningWorker implements AutoCloseable {
         worker.requestStop();
         try {
             join(workerEnd);
+            if (worker.isHeld()) {
+                waitForRestore();
+            }
             if (isClosed) {
                 termination.complete(null);
             } else {
@@ -86,6 +95,20 @@ public final class RunningWorker implements AutoCloseable {
             }
         } catch (RuntimeException | Error e) {
             termination.completeExceptionally(e);
+        }
+    }
+
+    /** An earlier start is safe, and only makes the command wait for this worker again. */
+    private void waitForRestore() {
+        BlockingScheduling scheduling = new BlockingScheduling();
+        long deadlineMs = scheduling.getNowMs() + MAX_HOLD_MS;
+        try (SnapshotService snapshots = new SnapshotService(config.getSnapshotSettings())) {
+            RestoreWatch watch = new RestoreWatch(snapshots, config.getApplicationId());
+            RestoreSignal signal = null;
+            while (!isClosed && scheduling.getNowMs() < deadlineMs && (signal == null || signal.isHold())) {
+                scheduling.sleepMs(1);
+                signal = watch.pollSignal(scheduling);
+            }
         }
     }
 

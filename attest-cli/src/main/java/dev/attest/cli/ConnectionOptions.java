@@ -46,6 +46,13 @@ public final class ConnectionOptions {
     @Nullable
     Path configFile;
 
+    private final Map<String, Object> commandSettings = new TreeMap<>();
+
+    /** Overrides a setting of the file with the value of a command's own option. */
+    public void setSetting(String key, Object value) {
+        commandSettings.put(key, value);
+    }
+
     /** Returns false if {@code name} is not one of these options. */
     public boolean setOption(String name, String value) {
         switch (name) {
@@ -62,6 +69,7 @@ public final class ConnectionOptions {
     /** Returns the settings of the file and the options, unvalidated and mutable. */
     public Map<String, Object> readSettings() {
         Map<String, Object> settings = configFile == null ? new TreeMap<>() : AttestConfig.readProperties(configFile);
+        settings.putAll(commandSettings);
         settings.putIfAbsent(AttestConfig.APPLICATION_ID, "payments");
         overrideSetting(settings, AttestConfig.APPLICATION_ID, applicationId);
         overrideSetting(settings, AttestConfig.BOOTSTRAP_SERVERS, bootstrapServers);

@@ -7,6 +7,7 @@ import dev.attest.cli.importer.CutoverCommand;
 import dev.attest.cli.importer.ExportCommand;
 import dev.attest.cli.importer.ImportCommand;
 import dev.attest.cli.recover.RecoverCommand;
+import dev.attest.cli.recover.RestoreCommand;
 import dev.attest.cli.snapshot.SnapshotCommand;
 import dev.attest.cli.state.GetCommand;
 import dev.attest.cli.state.InspectCommand;
@@ -157,6 +158,7 @@ public final class Main {
                 ResetCommand.class,
                 RecoverCommand.class,
                 SnapshotCommand.class,
+                RestoreCommand.class,
                 UpgradeCommand.class,
                 ImportCommand.class,
                 ExportCommand.class,

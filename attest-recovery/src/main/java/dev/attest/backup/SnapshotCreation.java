@@ -134,7 +134,6 @@ public final class SnapshotCreation {
             requireRunningWorker();
             nextReportMs = scheduling.getNowMs() + REPORT_INTERVAL_MS;
         }
-        long endMs = scheduling.getNowMs() + POLL_INTERVAL_MS;
-        scheduling.waitUntil("the next poll", () -> scheduling.getNowMs() >= endMs);
+        scheduling.sleepMs(POLL_INTERVAL_MS);
     }
 }

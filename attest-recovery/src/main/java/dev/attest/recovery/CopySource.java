@@ -13,6 +13,11 @@ interface CopySource {
 
     List<Integer> listTasks();
 
+    /** Returns whether the copies are expected to lack later commits, which the resume then replays or reports as a loss. */
+    default boolean isBackup() {
+        return false;
+    }
+
     /** Reads only metadata. Returns null unless it has a complete copy of {@code task}. */
     @Nullable
     Copy findCopy(int task);

@@ -1,14 +1,19 @@
 package dev.attest.recovery;
 
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
 import dev.attest.plan.Plan;
 import dev.attest.plan.PlanExecutor;
 import dev.attest.plan.Planner;
 import dev.attest.plan.RefusalException;
+import dev.attest.snapshot.StoredTask;
 import dev.attest.store.CommitHash;
 import dev.attest.store.engine.TaskInspector;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -115,6 +120,68 @@ public final class Recovery {
         }
     }
 
+    public SnapshotRestore.TopicState getTopicState() {
+        try (Log log = environment.connect()) {
+            List<String> names =
+                    Topics.createInternal(environment.getApplicationId()).listAll();
+            if (environment
+                            .getScheduling()
+                            .waitForResult("a description of " + names, log.describeTopics(names))
+                            .topics()
+                            .size()
+                    < names.size()) {
+                return SnapshotRestore.TopicState.AWAITS_WORKER;
+            }
+        }
+        try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
+            return SnapshotRestore.getTopicState(log);
+        }
+    }
+
+    /** Accepts recreated topics, and halts the tasks that they affect. No worker may run. */
+    public void pinTopics() {
+        repairTopics(this::isSelected, /* areWorkersStopped= */ true);
+    }
+
+    /**
+     * Writes a snapshot of {@code stored} to the changelog of each halted task that the log cannot rebuild, and then continues as
+     * {@link #resumeTasks}.
+     *
+     * @param scratchDirectory has room for one task
+     */
+    public void restoreTasks(List<StoredTask> stored, Path scratchDirectory) {
+        boolean areStopped = areWorkersStopped();
+        repairTopics(this::isSelected, areStopped);
+        List<Integer> halted = haltDamagedTasks(this::isSelected, areStopped);
+        runOnHalted(this::isSelected, CompleteTransaction::repairTears);
+        if (!halted.isEmpty()) {
+            // A plan is created again after its fence, and the selection reads every object.
+            Map<DamagedLog, CopySource> sources = new HashMap<>();
+            runOnHalted(
+                    this::isSelected,
+                    (log, tasks) -> Reseed.writeBackups(
+                            log,
+                            tasks,
+                            sources.computeIfAbsent(log, absent -> new SnapshotCopies(log, stored, scratchDirectory)),
+                            policy));
+            runDefaultAction(log -> SnapshotRestore.markReplacedChangelogs(log, stored));
+        }
+        resumeTasks();
+    }
+
+    /** See {@link SnapshotRestore#haltUnloadableTasks}. */
+    public void haltUnloadableTasks(List<Integer> tasks) {
+        if (!tasks.isEmpty()) {
+            runDefaultAction(log -> SnapshotRestore.haltUnloadableTasks(log, tasks));
+        }
+    }
+
+    public boolean hasHaltedTask() {
+        try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
+            return !log.selectHalted(List.of()).isEmpty();
+        }
+    }
+
     /** Returns whether a plan so far has had a step. */
     public boolean hasSteps() {
         return stepCount > 0;
@@ -131,7 +198,7 @@ public final class Recovery {
         return partitions.isEmpty() || partitions.contains(task);
     }
 
-    private boolean areWorkersStopped() {
+    public boolean areWorkersStopped() {
         try {
             environment.requireStoppedWorkers();
             return true;

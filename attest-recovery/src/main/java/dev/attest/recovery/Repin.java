@@ -54,7 +54,7 @@ public final class Repin {
                 .toList();
     }
 
-    private static List<String> listMissingTopics(DamagedLog log) {
+    static List<String> listMissingTopics(DamagedLog log) {
         return log.getTopics().listAll().stream()
                 .filter(topic -> !log.getDescription().topics().containsKey(topic))
                 .toList();

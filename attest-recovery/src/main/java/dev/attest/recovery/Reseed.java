@@ -111,7 +111,10 @@ public final class Reseed {
             completeInterruptedReseed(log, partition);
             CopySource.Copy copy = copies.findCopy(partition);
             if (copy == null) {
-                log.printLine("Task " + partition + ": skipped, because this disk has no complete, intact copy");
+                log.printLine("Task " + partition + ": skipped, because "
+                        + (copies.isBackup()
+                                ? "the store has no intact snapshot"
+                                : "this disk has no complete, intact copy"));
             } else {
                 log.addObservation("copy of task " + partition, copy.commit().hash());
                 writeCopy(
@@ -155,6 +158,19 @@ public final class Reseed {
                                 || log.hasNote(partition, HaltNote.UNORDERED)
                                 || log.hasNote(partition, HaltNote.IMPORT_ON_DISK)
                                 || !SetAside.isReplaceable(log, partition))
+                        .toList(),
+                copies,
+                policy,
+                /* isLastResort= */ true);
+    }
+
+    /** Writes the copy of each task that the log cannot rebuild, with its losses. */
+    static void writeBackups(DamagedLog log, List<Integer> partitions, CopySource copies, ResultPolicy policy) {
+        writeCopies(
+                log,
+                partitions.stream()
+                        .filter(partition ->
+                                log.findFinalCommit(partition) == null || !SetAside.isReplaceable(log, partition))
                         .toList(),
                 copies,
                 policy,
@@ -241,6 +257,7 @@ public final class Reseed {
                         && hasEqualProgress(progress, last.progress()));
         if (!isAtLastCommit
                 && !policy.mayRepeat()
+                && !copies.isBackup()
                 && !selection.checkNewestState(
                         progress, last == null ? null : new StateOrder(log, copy.identity(), newest, progress, last))) {
             return;

@@ -58,8 +58,7 @@ final class StateRebuild {
                     return isPublished.get() || load.isQueued() || !Objects.equals(load.getProgress(), previous);
                 });
                 if (load.isQueued()) {
-                    long endMs = scheduling.getNowMs() + 1;
-                    scheduling.waitUntil("the other downloads", () -> scheduling.getNowMs() > endMs);
+                    scheduling.sleepMs(1);
                 }
             }
         }

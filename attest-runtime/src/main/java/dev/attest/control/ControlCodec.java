@@ -74,6 +74,7 @@ public final class ControlCodec {
     private static final int TASK_PRODUCERS = 58;
     private static final int CONFIRMED_POSITION = 60;
     private static final int SNAPSHOT_REQUEST = 64;
+    private static final int REPLACED_CHANGELOG = 65;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -131,6 +132,8 @@ public final class ControlCodec {
             key = "level-hold";
         } else if (record instanceof SnapshotRequest) {
             key = "snapshot-request";
+        } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
+            key = "replaced-changelog/" + changelog.topicId();
         } else if (record instanceof CommitSupplement supplement) {
             key = "supplement/" + supplement.partition();
         } else if (record instanceof TaskProducers producers) {
@@ -209,6 +212,8 @@ public final class ControlCodec {
             writer.writeLong(LEVEL).writeLong(level.level().getNumber());
         } else if (record instanceof LevelHold) {
             writer.writeLong(LEVEL_HOLD);
+        } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
+            writer.writeLong(REPLACED_CHANGELOG).writeUuid(changelog.topicId());
         } else if (record instanceof SnapshotRequest request) {
             writer.writeLong(SNAPSHOT_REQUEST).writeBytes(SNAPSHOT_REQUEST_CODEC.encode(request));
         } else if (record instanceof TaskProducers producers) {
@@ -322,6 +327,7 @@ public final class ControlCodec {
                 && type != BASELINE
                 && type != CONFIRMED_POSITION
                 && type != SNAPSHOT_REQUEST
+                && type != REPLACED_CHANGELOG
                 && type != COMMIT_SUPPLEMENT
                 && type != TASK_PRODUCERS
                 && type != SHARED_OUTPUT
@@ -359,6 +365,7 @@ public final class ControlCodec {
                         readStores(reader));
             case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
             case LEVEL_HOLD -> new LevelHold();
+            case REPLACED_CHANGELOG -> new ControlRecord.ReplacedChangelog(reader.readUuid());
             case SNAPSHOT_REQUEST -> SNAPSHOT_REQUEST_CODEC.decode(reader.readBytes());
             case COMMIT_SUPPLEMENT ->
                 new CommitSupplement(

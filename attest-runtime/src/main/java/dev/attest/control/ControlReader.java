@@ -14,6 +14,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -268,6 +269,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     @Override
     public ControlRecord.@Nullable SnapshotRequest findSnapshotRequest() {
         return visible.findSnapshotRequest();
+    }
+
+    @Override
+    public Set<UUID> getReplacedChangelogs() {
+        return visible.getReplacedChangelogs();
     }
 
     @Override

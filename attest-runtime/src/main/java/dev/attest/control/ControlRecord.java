@@ -241,6 +241,9 @@ public sealed interface ControlRecord {
      */
     record SnapshotRequest(UUID id, boolean isDeep) implements ControlRecord {}
 
+    /** States that a restore has replaced the changelog with {@code topicId}. A copy of it is set aside once its task has no halt. */
+    record ReplacedChangelog(UUID topicId) implements ControlRecord {}
+
     /** A record of another release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}
 

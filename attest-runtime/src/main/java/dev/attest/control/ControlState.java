@@ -12,6 +12,7 @@ import dev.attest.store.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class ControlState implements ControlView {
     private final Map<Integer, ControlRecord.CommitSupplement> supplements = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.TaskProducers> taskProducers = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.ConfirmedPosition> confirmedPositions = new ConcurrentHashMap<>();
+    private final Set<UUID> replacedChangelogs = ConcurrentHashMap.newKeySet();
     private final Roster roster = new Roster();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -208,6 +210,8 @@ public final class ControlState implements ControlView {
             candidateSets.put(update.epoch(), getCandidateSet(update.epoch()).withUpdate(update, logged.offset()));
         } else if (record instanceof ControlRecord.LevelHold) {
             isLevelHeld = isLive;
+        } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
+            replacedChangelogs.add(changelog.topicId());
         } else if (record instanceof ControlRecord.SnapshotRequest request) {
             snapshotRequest = isLive ? request : null;
         } else if (record instanceof ControlRecord.CommitSupplement supplement) {
@@ -288,6 +292,11 @@ public final class ControlState implements ControlView {
     @Override
     public ControlRecord.@Nullable SnapshotRequest findSnapshotRequest() {
         return snapshotRequest;
+    }
+
+    @Override
+    public Set<UUID> getReplacedChangelogs() {
+        return Collections.unmodifiableSet(replacedChangelogs);
     }
 
     @Override

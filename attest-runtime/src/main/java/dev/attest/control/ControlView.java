@@ -3,6 +3,7 @@ package dev.attest.control;
 import dev.attest.api.Partitioner;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,11 @@ public interface ControlView {
 
     default ControlRecord.@Nullable SnapshotRequest findSnapshotRequest() {
         return null;
+    }
+
+    /** Returns the topic IDs of the {@link ControlRecord.ReplacedChangelog} records. */
+    default Set<UUID> getReplacedChangelogs() {
+        return Set.of();
     }
 
     /** A hint that the next records are needed at once; see {@link ControlNotifier}. */

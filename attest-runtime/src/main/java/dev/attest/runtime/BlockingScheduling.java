@@ -52,6 +52,13 @@ public final class BlockingScheduling implements Scheduling {
         return future.join();
     }
 
+    public void sleepMs(long durationMs) {
+        long endMs = getNowMs() + durationMs;
+        while (getNowMs() < endMs) {
+            pause.run();
+        }
+    }
+
     public long getEpochMs() {
         return clock.getEpochMs();
     }

@@ -91,9 +91,7 @@ public record StoredTask(
             throws IOException {
         Path directory = applicationDirectory.resolve(Integer.toString(partition));
         fileSystem.createDirectories(directory);
-        for (String name : fileSystem.listDirectory(directory)) {
-            fileSystem.delete(directory.resolve(name));
-        }
+        deleteDownload(fileSystem, applicationDirectory);
         byte[] buffer = new byte[BUFFER_BYTES];
         for (StoredFile file : snapshot.manifest().listFiles()) {
             try (InputStream input =
@@ -114,6 +112,14 @@ public record StoredTask(
         if (evidence.kind() != Evidence.Kind.INTACT) {
             throw new SnapshotDamageException(
                     "the files of " + objects.prefix() + " do not match their commit: " + evidence.detail());
+        }
+    }
+
+    /** Deletes the files of {@link #downloadSnapshot}. */
+    public void deleteDownload(FileSystem fileSystem, Path applicationDirectory) throws IOException {
+        Path directory = applicationDirectory.resolve(Integer.toString(partition));
+        for (String name : fileSystem.listDirectory(directory)) {
+            fileSystem.delete(directory.resolve(name));
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.changelog.Truncator;
+import dev.attest.control.ControlView;
 import dev.attest.control.LogMonitor;
 import dev.attest.protocol.Backpressure;
 import dev.attest.protocol.Replica;
@@ -68,6 +69,9 @@ final class LocalCopy implements Replica {
         isForeign = evidence.kind() == Evidence.Kind.FOREIGN;
         if (isForeign) {
             opened.close();
+            if (setReplacedCopyAside()) {
+                return open();
+            }
             closedOffset = -1;
             throw new UnsupportedFormatException(
                     evidence.detail() + ". The files are kept; move them away to let this worker rebuild the task");
@@ -84,6 +88,21 @@ final class LocalCopy implements Replica {
         return opened;
     }
 
+    /** While the task is halted, the operator can still prefer this copy to a snapshot. */
+    private boolean setReplacedCopyAside() {
+        ControlView control = context.ownership().control();
+        boolean isMoved = !control.getReplacedChangelogs().isEmpty()
+                && control.getTask(partition).halt() == null
+                && context.monitor().getFault() == null
+                && context.directory().setCopyAside(partition, control.getReplacedChangelogs());
+        if (isMoved) {
+            LOGGER.warn(
+                    "Task {}: moved its files to set-aside/, because a restore has replaced their changelog",
+                    partition);
+        }
+        return isMoved;
+    }
+
     void setRole(CopyRole newRole) {
         if (newRole != role && store != null) {
             store.setRole(newRole);
@@ -98,6 +117,16 @@ final class LocalCopy implements Replica {
 
     boolean isForeign() {
         return isForeign;
+    }
+
+    /** Returns whether foreign files should keep the task away. They do not if a restore can have them set aside. */
+    boolean blocksPlacement() {
+        ControlView control = isForeign ? context.ownership().control() : null;
+        return control != null
+                && (context.snapshots().getSettings().store() == null
+                        || (control.getReplacedChangelogs().isEmpty()
+                                && control.getTask(partition).halt() == null
+                                && context.monitor().getFault() == null));
     }
 
     /** Returns whether the files must be wiped before the store is used. */

@@ -139,7 +139,7 @@ public final class TaskReporter {
         } else {
             processedBeforeRun = processedCount;
         }
-        boolean isBlocked = copy.isForeign()
+        boolean isBlocked = copy.blocksPlacement()
                 || (phase instanceof Phase.Halted halted
                         && halted.halt().getFault().kind() == Fault.Kind.COPY);
         return CopyReport.createWithoutStall(

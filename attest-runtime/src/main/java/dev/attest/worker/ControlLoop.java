@@ -30,6 +30,8 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.snapshot.RestoreSignal;
+import dev.attest.snapshot.RestoreWatch;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.CopyReport;
 import dev.attest.task.DiskSpace;
@@ -69,10 +71,12 @@ final class ControlLoop extends Loop {
     private final OverloadDetector overload = new OverloadDetector();
     private final QueryRouter queries;
     private final LostControlTail lostTail;
+    private final RestoreWatch restoreWatch;
     private final StageRemovalCheck stageRemoval;
     private final StageDrain drain;
     private volatile boolean isStopRequested;
     private volatile boolean isLeaving;
+    private volatile boolean isHeld;
     private volatile boolean isClosing;
     private volatile boolean hasJoined;
     private volatile int tasksAwaitingAgreementCount;
@@ -150,6 +154,7 @@ final class ControlLoop extends Loop {
                 .toList();
         drain = new StageDrain(context, this);
         lostTail = new LostControlTail(control, context, nonces);
+        restoreWatch = new RestoreWatch(environment.snapshots(), settings.applicationId());
         queries = new QueryRouter(context, tasks, this);
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
     }
@@ -168,6 +173,10 @@ final class ControlLoop extends Loop {
 
     CompletableFuture<Void> getRestartRequest() {
         return lostTail.getRestartRequest();
+    }
+
+    boolean isHeld() {
+        return isHeld;
     }
 
     AbandonedCalls createAbandonedCalls() {
@@ -268,6 +277,7 @@ final class ControlLoop extends Loop {
                 upgrades.poll(placement::listLiveWorkers);
             }
         }
+        pollRestoreSignal();
         tasksAwaitingAgreementCount = countTasksAwaitingAgreement();
         queries.poll();
         if (isLeaving) {
@@ -275,6 +285,20 @@ final class ControlLoop extends Loop {
         } else if (taskLoops.size() > 1 && hasReached(nextBalanceMs)) {
             nextBalanceMs = getNowMs() + BALANCE_INTERVAL_MS;
             dispatcher.balanceLoops();
+        }
+    }
+
+    /** Only a new worker creates lost topics, and runs under their new identity. */
+    private void pollRestoreSignal() {
+        if (context.monitor().getFault() == null || isStopRequested) {
+            restoreWatch.reset();
+            return;
+        }
+        RestoreSignal signal = restoreWatch.pollNewSignal(this);
+        if (signal != null && !getRestartRequest().isDone()) {
+            LOGGER.warn("This worker restarts, as 'attest restore' requests");
+            isHeld = signal.isHold();
+            getRestartRequest().complete(null);
         }
     }
 

@@ -73,6 +73,11 @@ public final class Worker {
         return control.getRestartRequest();
     }
 
+    /** Returns whether the worker of {@link #getRestartRequest} must wait for a restore's next signal. */
+    public boolean isHeld() {
+        return control.isHeld();
+    }
+
     public WorkerStatus getStatus() {
         return control.getStatus();
     }

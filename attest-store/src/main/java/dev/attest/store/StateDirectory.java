@@ -1,6 +1,7 @@
 package dev.attest.store;
 
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** The locked directory of one application on one worker, with the memory budget that its tasks share. Thread-safe. */
@@ -21,6 +22,12 @@ public interface StateDirectory extends AutoCloseable {
      * @throws StoreException unless {@code manifest} is a provable, later state of the task
      */
     CheckpointReceiver receiveCheckpoint(TaskIdentity identity, byte[] manifest, Runnable onJobDone);
+
+    /**
+     * Moves the files of a closed task to {@code set-aside/<topic ID>/} if they belong to one of {@code changelogIds}, and returns
+     * whether it has.
+     */
+    boolean setCopyAside(int partition, Set<UUID> changelogIds);
 
     /** Returns the partitions that have files of an unfinished transfer, in ascending order. {@link #openTask} keeps these. */
     List<Integer> listUnfinishedTransfers();

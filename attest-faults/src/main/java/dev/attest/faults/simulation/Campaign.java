@@ -1,7 +1,9 @@
 package dev.attest.faults.simulation;
 
 import dev.attest.faults.simulation.history.Coverage;
+import dev.attest.runtime.SnapshotSettings;
 import dev.attest.testkit.simulation.Scheduler;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -54,7 +56,8 @@ public final class Campaign implements Callable<Integer> {
 
     @Option(
             names = "--snapshots",
-            description = "Keep snapshots in a store with faults, and end with the loss of every disk.")
+            description =
+                    "Keep snapshots in a store with faults, and end with the loss of every disk. With --damage, the store has no faults, and the operator restores.")
     private boolean keepsSnapshots;
 
     @Option(names = "--seeds", description = "Stop after this many seeds.")
@@ -125,6 +128,14 @@ public final class Campaign implements Callable<Integer> {
     }
 
     private Coverage runSimulation(long currentSeed, @Nullable Consumer<String> trace) {
+        if (keepsSnapshots && damageRegex != null) {
+            Simulation simulation = new Simulation(currentSeed, createDamageSource(), trace);
+            simulation
+                    .getEnvironment()
+                    .bucket()
+                    .setSettings(process -> new SnapshotSettings(URI.create("s3://bucket/"), true, 1_500, 10_000));
+            return simulation.run();
+        }
         if (keepsSnapshots) {
             return new SnapshotSimulation(currentSeed, trace).run();
         }

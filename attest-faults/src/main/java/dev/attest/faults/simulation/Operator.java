@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.oracle.ResultOracle;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Plan;
 import dev.attest.plan.RefusalException;
@@ -41,7 +42,14 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         if (isMirror) {
             IntStream.range(0, environment.scenario().taskCount()).forEach(this::setPositions);
         }
-        runCommand("resume", StateDisk.createEmpty(0), Recovery::resumeTasks);
+        if (environment.bucket().isEnabled() && !isMirror && environment.workload() instanceof PaymentsWorkload) {
+            runCommand(
+                    "restore",
+                    StateDisk.createEmpty(0),
+                    recovery -> recovery.restoreTasks(environment.bucket().listTasks(), StateDisk.DIRECTORY));
+        } else {
+            runCommand("resume", StateDisk.createEmpty(0), Recovery::resumeTasks);
+        }
     }
 
     /** Accepts one plan at a time, and only after the command has run on every disk. */

@@ -5,10 +5,13 @@ import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.snapshot.SnapshotService;
+import dev.attest.snapshot.StoredTask;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
@@ -75,6 +78,14 @@ final class SimulatedBucket {
                 process == null ? SnapshotSettings.DEFAULT : settings.apply(process),
                 uri -> connect(process),
                 executor);
+    }
+
+    List<StoredTask> listTasks() {
+        try {
+            return StoredTask.listTasks(connect(null), null);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     ObjectStore connect(@Nullable WorkerProcess process) {

@@ -37,6 +37,10 @@ final class StoreObserver implements InvocationHandler {
     static StateDirectory observe(StateDirectory directory, ProcessObserver process) {
         return createProxy(StateDirectory.class, (proxy, method, arguments) -> {
             Object result = invokeTarget(directory, method, arguments);
+            if (method.getName().equals("setCopyAside") && Boolean.TRUE.equals(result)) {
+                Copy copy = process.getCopy((int) arguments[0]);
+                copy.disk().durableSequences().remove(copy.partition());
+            }
             if (result instanceof TaskStore store) {
                 Copy copy = process.getCopy(((TaskIdentity) arguments[0]).partition());
                 return createProxy(TaskStore.class, new StoreObserver(store, copy, process));

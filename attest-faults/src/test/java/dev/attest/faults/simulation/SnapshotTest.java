@@ -53,7 +53,7 @@ class SnapshotTest extends SnapshotTestBase {
 
     private List<String> verifyStore() throws IOException {
         List<SnapshotVerification> results = new ArrayList<>();
-        for (StoredTask task : StoredTask.listTasks(bucket.connect(null), null)) {
+        for (StoredTask task : bucket.listTasks()) {
             results.add(SnapshotVerification.verifyTask(
                     task, StateDisk.createEmpty(9).device().mount(), Path.of("/scratch")));
         }

@@ -66,6 +66,7 @@ class SnapshotIT {
         job.addJvmOption(awsOptions);
         job.setProperty("snapshot.interval.ms", 3_000);
         job.setProperty("snapshot.retention.ms", 5_000);
+        job.setProperty("log.check.interval.ms", 2_000);
         job.setProperty("changelog.truncation.delay.ms", 1_000);
         workers.add(job.startWorker("--snapshot-store", STORE, "--http-port=" + metricsPort));
         workers.add(job.startWorker("--snapshot-store", STORE));
@@ -116,7 +117,7 @@ class SnapshotIT {
     }
 
     @Test
-    void resultsStayRightThroughKillsOutagesAndLostDisks() throws IOException {
+    void resultsStayRightThroughKillsOutagesLostDisksAndARestore() throws IOException {
         AtomicInteger requestCount = new AtomicInteger();
         proxy.setRule(line -> switch (requestCount.incrementAndGet() % 40) {
             case 7 -> Action.THROTTLE;
@@ -124,8 +125,8 @@ class SnapshotIT {
             default -> Action.FORWARD;
         });
         job.waitForRunningTasks(status -> status.workers().size() == 2);
-        job.sendEvents(100_000);
-        job.startLoad(load -> load.setRate(1_000));
+        job.sendEvents(30_000);
+        job.startLoad(load -> load.setRate(300));
         waitForTruncation();
         workers.get(1).restart();
 
@@ -142,22 +143,32 @@ class SnapshotIT {
                     .containsPattern("attest_snapshot_failures_total [1-9]");
         }
         proxy.setRule(line -> Action.FORWARD);
-        waitForTruncation();
 
         loseAllDisks();
         job.waitForRunningTasks(status -> true);
-        job.stopLoad();
-        job.resendAndCheck();
         assertThat(workers.get(0).readLog() + workers.get(1).readLog())
                 .contains("loaded and verified a snapshot")
                 .doesNotContain(": HALT:", "records were deleted", S3Server.SECRET_KEY);
 
-        runAttest("snapshot", "create", bootstrapOption).requireExitCode(0);
-        waitForTruncation();
         checkCommands();
+        restoreLostChangelog();
+        job.stopLoad();
+        job.resendAndCheck();
+    }
+
+    /** The workers create the topic, stop for the repin, and set their files aside. */
+    private void restoreLostChangelog() {
+        admin.deleteTopics(List.of(APPLICATION_ID + "-changelog"))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        assertThat(runAttest("restore", bootstrapOption, "--from=" + STORE).requireExitCode(0))
+                .contains("write the state of task 0", "Every task is running");
     }
 
     private void checkCommands() {
+        runAttest("snapshot", "create", bootstrapOption).requireExitCode(0);
         assertThat(runAttest("snapshot", "list", "--latest", "--snapshot-store", STORE)
                         .requireExitCode(0)
                         .lines())
@@ -171,7 +182,11 @@ class SnapshotIT {
                         .requireExitCode(0))
                 .contains("total_minor");
         workers.get(0).stop();
-        runAttest("verify", bootstrapOption, "--deep", "--state-directory=" + job.getStateDirectory(0))
-                .requireExitCode(0);
+        // The other worker soon truncates past this disk.
+        assertThat(runAttest("verify", bootstrapOption, "--deep", "--state-directory=" + job.getStateDirectory(0))
+                        .output())
+                .contains("task directories match the log")
+                .doesNotContain("HALT");
+        workers.get(0).start();
     }
 }

@@ -105,6 +105,18 @@ public final class LockedStateDirectory implements StateDirectory {
     }
 
     @Override
+    public boolean setCopyAside(int partition, Set<UUID> changelogIds) {
+        TaskDirectory directory = createTaskDirectory(partition);
+        Manifest manifest = directory.readManifest();
+        if (manifest == null || !changelogIds.contains(manifest.identity().changelogTopicId())) {
+            return false;
+        }
+        directory.moveTo(path.resolve("set-aside")
+                .resolve(manifest.identity().changelogTopicId().toString()));
+        return true;
+    }
+
+    @Override
     public void preloadTasks() {
         try {
             listPartitions().forEach(this::openIfIntact);

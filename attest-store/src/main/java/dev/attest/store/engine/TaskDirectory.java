@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -206,6 +207,21 @@ final class TaskDirectory {
             fileSystem.delete(path.resolve(Manifest.FILE_NAME));
         } catch (IOException e) {
             throw describeFailure("revoke the manifest", e);
+        }
+    }
+
+    /** The new parent, two levels below the old one, is durable first, so that a power loss leaves one of the two names. */
+    void moveTo(Path newParent) {
+        syncedPartitions.remove(partition);
+        try {
+            fileSystem.createDirectories(newParent);
+            fileSystem.syncDirectory(Objects.requireNonNull(newParent.getParent()));
+            fileSystem.syncDirectory(parent);
+            fileSystem.rename(path, newParent.resolve(path.getFileName()));
+            fileSystem.syncDirectory(newParent);
+            fileSystem.syncDirectory(parent);
+        } catch (IOException e) {
+            throw describeFailure("set the files aside", e);
         }
     }
 

@@ -1,0 +1,97 @@
+package dev.attest.cli.recover;
+
+import dev.attest.backup.Restoration;
+import dev.attest.backup.Restoration.Condition;
+import dev.attest.backup.Restoration.TaskStatus;
+import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.Main;
+import dev.attest.cli.ScratchDirectory;
+import dev.attest.cli.importer.KafkaCluster;
+import dev.attest.cli.status.StatusSource;
+import dev.attest.cli.status.TaskRow;
+import dev.attest.config.AttestConfig;
+import dev.attest.migration.Successors;
+import dev.attest.objectstore.ObjectStore;
+import dev.attest.objectstore.ObjectStores;
+import dev.attest.plan.RefusalException;
+import dev.attest.recovery.Recovery;
+import dev.attest.runtime.Stall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "restore",
+        description =
+                "Restores an application from its snapshots after the loss of its disks or internal topics, while its workers run."
+                        + " Returns when every task is live. See docs/snapshots.md.")
+public final class RestoreCommand implements Callable<Integer> {
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Option(names = "--from", required = true, paramLabel = "URI", description = "The snapshot store.")
+    String storeUri = "";
+
+    @Option(
+            names = "--accept",
+            split = ",",
+            paramLabel = "HASH",
+            description = "Accepts the losses and repeats of the printed plan that has this hash.")
+    List<String> acceptedHashes = new ArrayList<>();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            defaultValue = "24h",
+            description = "The longest wait for the tasks. Default: 24h.")
+    Duration timeout = Duration.ZERO;
+
+    @Override
+    public Integer call() throws IOException {
+        try (ObjectStore store = ObjectStores.openStore(ObjectStores.parseUri(storeUri));
+                ScratchDirectory scratch = ScratchDirectory.create()) {
+            connection.setSetting(AttestConfig.SNAPSHOT_STORE, storeUri);
+            AttestConfig config = connection.createReachableConfig();
+            KafkaRecoveryEnvironment environment = new KafkaRecoveryEnvironment(connection);
+            Restoration restoration =
+                    new Restoration(environment, new Recovery(environment, Set.copyOf(acceptedHashes)), store);
+            var unused = restoration.listStoredTasks();
+            restoration.createTopics();
+            requireNoSuccessor();
+            restoration.pinTopics();
+            try (StatusSource status = new StatusSource(config)) {
+                restoration.restoreTasks(
+                        scratch.path(),
+                        () -> status.readStatus().tasks().stream()
+                                .map(RestoreCommand::describeTask)
+                                .toList(),
+                        timeout);
+            }
+        }
+        return Main.SUCCESS;
+    }
+
+    private void requireNoSuccessor() {
+        try (KafkaCluster cluster = new KafkaCluster(connection)) {
+            Successors.describeReplacement(cluster, cluster.getApplicationId()).ifPresent(cause -> {
+                throw new RefusalException(cause);
+            });
+        }
+    }
+
+    private static TaskStatus describeTask(TaskRow task) {
+        Stall stall = task.stall();
+        Condition condition = task.isRunning()
+                ? Condition.RUNNING
+                : stall != null && stall.cause() == Stall.Cause.RESTORING && stall.isMovable()
+                        ? Condition.UNLOADABLE
+                        : Condition.PENDING;
+        return new TaskStatus(task.partition(), condition, task.phase() + (stall == null ? "" : ", " + stall.detail()));
+    }
+}

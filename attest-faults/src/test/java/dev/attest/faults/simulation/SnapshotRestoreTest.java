@@ -1,0 +1,239 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.plan.AcceptanceRequiredException;
+import dev.attest.recovery.Recovery;
+import dev.attest.runtime.SnapshotSettings;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One payments task is restored from snapshots that lack its last results. Each payment adds 1 to one total. */
+class SnapshotRestoreTest extends LoadedFleetTestBase {
+    private History history;
+    private SimulatedBucket bucket;
+    private int paymentCount;
+
+    @Override
+    Workload createWorkload(int taskCount) {
+        PaymentsWorkload workload = new PaymentsWorkload(scheduler, taskCount);
+        workload.setWindowFactor(10_000);
+        return workload;
+    }
+
+    @Override
+    long getTruncationDelayMs() {
+        return 1_000;
+    }
+
+    @Override
+    void prepareEnvironment() {
+        history = new History(environment.workload(), 1);
+        environment
+                .cluster()
+                .setListener((sessionId, records) -> records.stream()
+                        .filter(record -> record.topic()
+                                        .equals(environment
+                                                .getTopics()
+                                                .getControl()
+                                                .topic())
+                                && record.value() != null)
+                        .map(record -> ControlCodec.decodeValue(record.value()))
+                        .forEach(record -> {
+                            if (record instanceof ControlRecord.Claim claim) {
+                                history.addSession(claim.sessionId(), claim.worker());
+                            }
+                        }));
+        bucket = environment.bucket();
+        bucket.setSettings(process -> new SnapshotSettings(URI.create("s3://bucket/"), false, 5_000, 60_000));
+    }
+
+    @BeforeEach
+    void runUntilResultsFollowTheLastSnapshot() {
+        startWorkers(2, 1, 1, 0);
+        producer.stop();
+        sendPayments(40);
+        bucket.setInterceptor((process, operation, key, call) -> {
+            if (process != null && operation == SimulatedBucket.Operation.PUT) {
+                throw new IOException("the store is read-only");
+            }
+            call.apply();
+        });
+        sendPayments(5);
+        assertThat(getPartition(environment.getTopics().getChangelog())
+                        .getOffsets()
+                        .start())
+                .isGreaterThan(50);
+    }
+
+    private SimulatedPartition getPartition(String topic) {
+        return environment.getPartition(topic, 0);
+    }
+
+    private void appendPayment(int index) {
+        String value = "{\"payment_id\":\"p" + index + "\",\"amount_minor\":1,\"currency\":\"EUR\"}";
+        environment
+                .cluster()
+                .append(new ProducerRecord<>(
+                        "payments",
+                        0,
+                        scheduler.getEpochMs(),
+                        "merchant".getBytes(StandardCharsets.UTF_8),
+                        value.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private void sendPayments(int count) {
+        for (int sent = 0; sent < count; sent++) {
+            appendPayment(paymentCount++);
+            runFor(1_000);
+        }
+    }
+
+    private void loseDisks() {
+        fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(environment.drawSeed())));
+    }
+
+    private void stopWorkers() {
+        fleet.machines().subList(0, 2).forEach(machine -> machine.setEnabled(false));
+        fleet.crashAll(false);
+    }
+
+    private void startWorkersAgain() {
+        fleet.machines().subList(0, 2).forEach(machine -> machine.setEnabled(true));
+        runFor(10_000);
+    }
+
+    private void recreateTopic(String topic) {
+        environment.cluster().createTopic(topic, 1, 1 << 20);
+    }
+
+    /** Each of the first attempts crashes at a random step. */
+    private void runCommand(Set<String> acceptedHashes, Consumer<Recovery> command) {
+        for (int attempt = 0; ; attempt++) {
+            RecoverProcess process = new RecoverProcess(environment, fleet, history, StateDisk.createEmpty(7));
+            if (attempt < 12) {
+                process.scheduleCrash();
+            }
+            if (process.runCommand(acceptedHashes, command)) {
+                return;
+            }
+        }
+    }
+
+    private void restoreTasks(String... acceptedHashes) {
+        runCommand(Set.of(acceptedHashes), recovery -> recovery.restoreTasks(bucket.listTasks(), StateDisk.DIRECTORY));
+    }
+
+    private void loseBothTopics() {
+        stopWorkers();
+        recreateTopic(environment.getTopics().getChangelog());
+        recreateTopic(environment.getTopics().getControl().topic());
+    }
+
+    /** Sends one more payment and two repeated ones, and checks every result. */
+    private void assertExactResults() {
+        sendPayments(1);
+        appendPayment(0);
+        appendPayment(paymentCount - 2);
+        runFor(30_000);
+        List<ConsumerRecord<byte[], byte[]>> results = getPartition("totals").readCommitted(0);
+        assertThat(results).as(fleet.describeWorkers()).hasSize(paymentCount + 2);
+        for (int index = 0; index < results.size(); index++) {
+            assertThat(new String(results.get(index).value(), StandardCharsets.UTF_8))
+                    .contains(index < paymentCount ? "accepted" : "duplicate")
+                    .contains("\"total_minor\":" + Math.min(index + 1, paymentCount) + ",");
+        }
+        assertThat(fleet.countCopies(0, PhaseName.STANDBY))
+                .as(fleet.describeWorkers())
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, true", "true, true, false", "true, false, true", "true, false, false", "false, true, true"
+    })
+    void lostTopicsNeedNoAcceptance(boolean losesChangelog, boolean losesControl, boolean losesDisks) {
+        stopWorkers();
+        if (losesChangelog) {
+            recreateTopic(environment.getTopics().getChangelog());
+        }
+        if (losesControl) {
+            recreateTopic(environment.getTopics().getControl().topic());
+        }
+        if (losesDisks) {
+            loseDisks();
+        }
+        if (losesChangelog != losesControl) {
+            runCommand(Set.of(), Recovery::pinTopics);
+        }
+        startWorkersAgain();
+        restoreTasks();
+
+        assertExactResults();
+        if (!losesDisks) {
+            assertThat(fleet.machines().get(0).getDisk().device().listFiles())
+                    .anyMatch(file -> file.toString().contains("set-aside"));
+        }
+    }
+
+    @Test
+    void earlierSnapshotReplacesTheDamagedOnesThatTheChangelogNames() {
+        stopWorkers();
+        List<String> manifests = bucket.objects.keySet().stream()
+                .filter(key -> key.endsWith(".manifest"))
+                .toList();
+        manifests.subList(manifests.size() - 3, manifests.size()).forEach(bucket.objects::remove);
+        loseDisks();
+        startWorkersAgain();
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
+
+        runCommand(Set.of(), recovery -> recovery.haltUnloadableTasks(List.of(0)));
+        restoreTasks();
+
+        assertExactResults();
+    }
+
+    @Test
+    void earlierSnapshotWritesLostResultsAgain() {
+        loseBothTopics();
+        SimulatedPartition output = getPartition("totals");
+        output.truncateTo(output.readCommitted(0).get(20).offset());
+        loseDisks();
+        startWorkersAgain();
+        restoreTasks();
+
+        assertExactResults();
+    }
+
+    @Test
+    void deletedInputNeedsAnAcceptedPlanAndKeepsTheDisksUntilThen() {
+        loseBothTopics();
+        getPartition("payments").deleteBefore(paymentCount - 1);
+        startWorkersAgain();
+
+        assertThatThrownBy(this::restoreTasks).isInstanceOf(AcceptanceRequiredException.class);
+        fleet.crashAll(false);
+        runFor(30_000);
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
+        assertThat(fleet.machines().get(0).getDisk().device().listFiles())
+                .noneMatch(file -> file.toString().contains("set-aside"));
+    }
+}

@@ -1,0 +1,157 @@
+package dev.attest.recovery;
+
+import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.plan.RefusalException;
+import dev.attest.snapshot.SnapshotDamageException;
+import dev.attest.snapshot.SnapshotManifest.StoredFile;
+import dev.attest.snapshot.StoredSnapshot;
+import dev.attest.snapshot.StoredTask;
+import dev.attest.store.InputProgress;
+import dev.attest.store.TaskStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshot of each task that a restore starts from: the latest intact one that is not ahead of its results. */
+final class SnapshotCopies implements CopySource {
+    private final DamagedLog log;
+    private final Map<Integer, List<StoredTask>> storedByTask;
+    private final Path scratchDirectory;
+    private final Map<Integer, Optional<StoredSnapshot>> selected = new HashMap<>();
+    private @Nullable StoredTask downloaded;
+
+    /** {@code scratchDirectory} gets the files of one task at a time. */
+    SnapshotCopies(DamagedLog log, List<StoredTask> stored, Path scratchDirectory) {
+        this.log = log;
+        this.scratchDirectory = scratchDirectory;
+        storedByTask = stored.stream().collect(Collectors.groupingBy(StoredTask::partition));
+    }
+
+    @Override
+    public List<Integer> listTasks() {
+        return storedByTask.keySet().stream().sorted().toList();
+    }
+
+    @Override
+    public boolean isBackup() {
+        return true;
+    }
+
+    @Override
+    public @Nullable Copy findCopy(int task) {
+        return selected.computeIfAbsent(task, this::selectSnapshot)
+                .map(snapshot -> new Copy(
+                        snapshot.checkpoint().identity(),
+                        snapshot.checkpoint().commit().header()))
+                .orElse(null);
+    }
+
+    /** Numbers order the snapshots of one changelog, and only their times order those of two. */
+    private Optional<StoredSnapshot> selectSnapshot(int task) {
+        try {
+            List<StoredSnapshot> candidates = new ArrayList<>();
+            for (StoredTask stored : storedByTask.getOrDefault(task, List.of())) {
+                findLatest(stored).ifPresent(candidates::add);
+            }
+            return candidates.stream()
+                    .max(Comparator.comparingLong(snapshot -> snapshot.entry().timeMs()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Optional<StoredSnapshot> findLatest(StoredTask stored) throws IOException {
+        StoredSnapshot aheadOfResults = null;
+        for (String confirmation : stored.listConfirmations()) {
+            try {
+                StoredSnapshot snapshot = stored.readSnapshot(confirmation);
+                requireRestorable(snapshot);
+                boolean isAhead = isAheadOfResults(
+                        stored.partition(),
+                        snapshot.checkpoint().commit().header().progress());
+                if (!isAhead || aheadOfResults == null) {
+                    for (StoredFile file : snapshot.manifest().listFiles()) {
+                        stored.objects().verifyFile(file);
+                    }
+                    if (!isAhead) {
+                        return Optional.of(snapshot);
+                    }
+                    aheadOfResults = snapshot;
+                }
+            } catch (SnapshotDamageException e) {
+                log.printLine("Task " + stored.partition() + ": snapshot " + StoredTask.parseNumber(confirmation)
+                        + " is damaged: " + e.getMessage());
+            }
+        }
+        return Optional.ofNullable(aheadOfResults);
+    }
+
+    private void requireRestorable(StoredSnapshot snapshot) {
+        String clusterId = snapshot.checkpoint().identity().clusterId();
+        if (!clusterId.equals(log.getDescription().clusterId())) {
+            throw new RefusalException(
+                    "the snapshots in " + snapshot.task().objects().prefix() + " are from the Kafka cluster "
+                            + clusterId + ", and a restore on another cluster is not supported");
+        }
+        InputProgress progress = snapshot.checkpoint().commit().header().progress();
+        if (!Collections.disjoint(
+                progress.positions().keySet(),
+                OutputPartitionCounts.parseCounts(progress).keySet())) {
+            throw new RefusalException(
+                    "the job has a repartition stage, across which the snapshots of single tasks are no consistent cut."
+                            + " Recover it from the workers' disks (docs/runbook.md)");
+        }
+        if (snapshot.manifest().taskCount() != log.getSource().getPartitionCount()) {
+            throw new RefusalException(
+                    "the snapshots in " + snapshot.task().objects().prefix() + " are of "
+                            + snapshot.manifest().taskCount() + " tasks, but the changelog has "
+                            + log.getSource().getPartitionCount() + " partitions");
+        }
+    }
+
+    private boolean isAheadOfResults(int task, InputProgress progress) {
+        TaskResults results = TaskResults.findResults(log, task, progress);
+        String topic = results == null ? "" : results.input().topic();
+        return results != null
+                && log.getTopicId(topic).equals(progress.topicIds().get(topic))
+                && results.lacksResults(log, progress);
+    }
+
+    @Override
+    public boolean contradictsLog(int task) {
+        return false;
+    }
+
+    /** The selection has checked the hashes, and {@link #openCopy} checks the entries. */
+    @Override
+    public @Nullable String findDamage(Copy copy) {
+        return null;
+    }
+
+    @Override
+    public TaskStore openCopy(Copy copy) {
+        StoredSnapshot snapshot = Objects.requireNonNull(
+                        selected.get(copy.identity().partition()))
+                .orElseThrow();
+        try {
+            if (downloaded != null) {
+                downloaded.deleteDownload(log.getEnvironment().getFileSystem(), scratchDirectory);
+            }
+            downloaded = snapshot.task();
+            downloaded.downloadSnapshot(snapshot, log.getEnvironment().getFileSystem(), scratchDirectory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return log.lockDirectory(scratchDirectory).openTask(copy.identity());
+    }
+}
