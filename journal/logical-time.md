@@ -32,4 +32,4 @@ Rejected: rehearsing a record through all stages in one task, which calls user c
 - A send budget in bytes alone allowed one record for each watermark with a small write buffer. It now allows at least 15.
 - After a stage lost its tail, a rewound sender wrote records with old times at the reused offsets, and the reader skipped them as processed. Generated damage found it. The committed range now has the leader epoch of its end, and a record of a later epoch is new.
 
-**Not measured here:** the CPU time of an ordered stage, and that of the payments job after its loop moved to `StreamTimeOrder`.
+The [CPU time](stage-cpu.md) has its own entry.

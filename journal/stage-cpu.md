@@ -22,3 +22,16 @@
 So the change shows no gain in total CPU time that exceeds the noise. With a warm-up of only 60,000 records, on a later build, the ordered waits were 328 to 619 ms and 480 to 644 ms. I did not find out whether the compiler, the load or that build causes the difference.
 
 **Left in the profile.** Creating, encoding and removing the header is about 13% of the samples, and selecting the operator's next call for each record about 17%.
+
+## Second round
+
+Six small changes, measured only together: batches that have waited are recycled; a record whose only header is the stage's gets no header object; consecutive records of one time share an encoded header; operators are compared only once another one can be next; unchanged times are not stored, which spares G1's fence; the text of a wait is not formatted.
+
+Alternating runs could not show a gain: the new build first took 10.4 µs and the old one 8.0, while the load average rose from 120 to 200. So both builds ran at the same time, each on two cores, and then with the cores swapped, with one stage and backlogs of 1.5 million records.
+
+| Build | Last backlog, unordered and ordered, in µs | Ordered, all four backlogs: task thread in s | Compilers in s |
+| --- | --- | --- | --- |
+| Before | 2.8, 5.1 and 3.6, 6.9 | 17.9 and 19.4 | 29.0 and 30.6 |
+| After | 3.7, 5.4 and 3.7, 5.5 | 14.8 and 14.6 | 27.2 and 26.9 |
+
+The unordered job's task thread took 9.7 to 12.3 s. A profile with `-XX:+DebugNonSafepoints` between the two sets of changes was flat: no line of the ordering had over 2% of the task thread. The largest entries are common to both jobs: the first read of a fetched record (11%), and `PackedRecords.countByPartition` (12%), which creates a span for each record of a repartitioned output.

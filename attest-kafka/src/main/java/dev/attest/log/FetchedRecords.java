@@ -209,6 +209,15 @@ public final class FetchedRecords extends AbstractList<ConsumerRecord<byte[], by
         return getArray()[getHeadersStart(index)] != 0;
     }
 
+    /** Returns whether the record has one header, with {@code key}. It creates no object. */
+    public boolean hasOnlyHeader(int index, byte[] key) {
+        byte[] content = getArray();
+        ByteBuffer headers = ByteBuffer.wrap(content).position(getHeadersStart(index));
+        return ByteUtils.readVarint(headers) == 1
+                && ByteUtils.readVarint(headers) == key.length
+                && Arrays.equals(content, headers.position(), headers.position() + key.length, key, 0, key.length);
+    }
+
     /** Returns the value of the last header with {@code key} as a range of {@link #getArray}, or null if it has none. */
     public @Nullable ByteBuffer findLastHeader(int index, byte[] key) {
         byte[] content = getArray();

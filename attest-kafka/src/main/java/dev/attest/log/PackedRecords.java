@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +69,7 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
     public static long computeContentBytes(byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
         long contentBytes = getLength(key) + getLength(value);
         for (Header header : headers) {
-            contentBytes += HEADER_OVERHEAD_BYTES + Utils.utf8Length(header.key()) + getLength(header.value());
+            contentBytes += HEADER_OVERHEAD_BYTES + HeaderKeys.computeKeyLength(header) + getLength(header.value());
         }
         return contentBytes;
     }

@@ -64,7 +64,7 @@ abstract class Caller {
     }
 
     final void setHead(LogicalTime time) {
-        if (head.callerIndex() != index || !head.time().equals(time)) {
+        if (head.callerIndex() != index || head.time().compareTo(time) != 0) {
             head = new OrderKey(time, index);
         }
     }

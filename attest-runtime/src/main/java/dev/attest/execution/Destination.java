@@ -4,7 +4,6 @@ import dev.attest.api.Partitioning;
 import dev.attest.log.LogDescription;
 import dev.attest.log.PackedRecords;
 import dev.attest.program.ExecutionContext;
-import java.util.Arrays;
 import java.util.Objects;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -58,7 +57,8 @@ final class Destination {
             return headers;
         }
         scope.getAccess().checkAccess();
-        Header[] completed = Arrays.copyOf(headers, headers.length + 1);
+        Header[] completed = new Header[headers.length + 1];
+        System.arraycopy(headers, 0, completed, 0, headers.length);
         completed[headers.length] =
                 source.createHeader(topic, timestampMs, PackedRecords.computeContentBytes(key, value, headers));
         return completed;

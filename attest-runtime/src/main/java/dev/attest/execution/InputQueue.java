@@ -84,7 +84,7 @@ final class InputQueue implements Handover, AutoCloseable {
         batchEnd = new InputPosition(buffered.getOffset(buffered.size() - 1) + 1, NO_EPOCH);
     }
 
-    /** Lets the caller keep each batch after its records have left the queue. */
+    /** Lets the caller keep each batch after its records have left the queue, until it calls {@link #recycleBatch}. */
     void retainBatches() {
         retainsBatches = true;
     }
@@ -261,10 +261,17 @@ final class InputQueue implements Handover, AutoCloseable {
         }
     }
 
-    private boolean pollBatch() {
+    /** Lets a later fetch overwrite {@code batch}, whose records have all left the queue. */
+    void recycleBatch(FetchedRecords batch) {
         // The array of a single large record might first have to be decompressed again.
-        if (records.size() > 1 && !retainsBatches) {
-            cursor.recycleBatch(new Cursor.Batch(records, batchEnd));
+        if (batch.size() > 1) {
+            cursor.recycleBatch(new Cursor.Batch(batch, batchEnd));
+        }
+    }
+
+    private boolean pollBatch() {
+        if (!retainsBatches) {
+            recycleBatch(records);
         }
         records = FetchedRecords.EMPTY;
         index = 0;

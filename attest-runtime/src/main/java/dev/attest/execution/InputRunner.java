@@ -294,10 +294,8 @@ final class InputRunner<K, V> {
     private InputRecord<K, V> deserializeRecord(FetchedRecords records, int index) {
         Deserializer<K> keys = binding.topic().keySerde().deserializer();
         Deserializer<V> values = binding.topic().valueSerde().deserializer();
-        Headers headers = records.readHeaders(index);
-        if (checks.isRepartitionStage()) {
-            headers.remove(StageHeader.KEY);
-        }
+        Headers headers =
+                checks.isRepartitionStage() ? StageHeader.readUserHeaders(records, index) : records.readHeaders(index);
         byte[] key = records.copyKey(index);
         return new InputRecord<>(
                 topic,

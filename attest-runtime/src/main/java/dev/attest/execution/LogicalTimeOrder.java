@@ -48,6 +48,12 @@ final class LogicalTimeOrder implements CallOrder {
     /** No further call that can read a table has a lower key. */
     private OrderKey minReaderKey = OrderKey.MIN;
 
+    /** The operator of the latest call of this slice. It needs no comparison with the others below {@link #rivalKey}. */
+    private @Nullable Operator currentOperator;
+
+    /** The lowest key of an available call of any other operator. */
+    private OrderKey rivalKey = OrderKey.MIN;
+
     private @Nullable TimeReport committedReport;
 
     LogicalTimeOrder(TaskParts parts, String applicationId) {
@@ -118,6 +124,7 @@ final class LogicalTimeOrder implements CallOrder {
         boolean hasWorked = slices.runSlice(() -> reader.runStep(progress.getBufferBytes(), /* maySpill= */ false));
         callers.stages.forEach(stage -> stage.pollWatermark(queries.getWatermarks()));
         callers.all.forEach(caller -> caller.refreshHead(clock));
+        currentOperator = null;
         hasWorked |= slices.runSlice(this::runNextCall);
         minReaderKey = tableReaders.stream().map(Caller::getCallKey).reduce(OrderKey.MAX, OrderKey::min);
         hasWorked |= slices.runSlice(
@@ -137,21 +144,17 @@ final class LogicalTimeOrder implements CallOrder {
     /** Of the operators that can run, the one with the lowest key goes first. Returns the units of work. */
     private long runNextCall() {
         while (true) {
-            List<Operator> operators = uses.requireGraph().listOperators();
-            Operator nextOperator = null;
-            Caller next = null;
-            for (int index = 0; index < operators.size(); index++) {
-                Caller caller = selectRunnable(operators.get(index));
-                if (caller != null && (next == null || caller.getHead().isBefore(next.getHead()))) {
-                    nextOperator = operators.get(index);
-                    next = caller;
-                }
+            Caller next = currentOperator == null ? null : selectRunnable(currentOperator);
+            if (next == null || !next.getHead().isBefore(rivalKey)) {
+                next = selectOperator();
             }
+            Operator nextOperator = currentOperator;
             if (next == null || nextOperator == null) {
                 return 0;
             }
             long units = tryCall(next, nextOperator, next.getCallKey());
             if (units == 0 && next instanceof InputCaller input && input.isReady()) {
+                currentOperator = null;
                 units = runPrecedingRecord(input);
             }
             if (units > 0) {
@@ -159,6 +162,26 @@ final class LogicalTimeOrder implements CallOrder {
             }
             next.deferCall();
         }
+    }
+
+    /** Sets {@link #currentOperator} and {@link #rivalKey}, and returns the runnable caller with the lowest key. */
+    private @Nullable Caller selectOperator() {
+        Caller next = null;
+        currentOperator = null;
+        List<Operator> operators = uses.requireGraph().listOperators();
+        for (Operator operator : operators) {
+            Caller caller = selectRunnable(operator);
+            if (caller != null && (next == null || caller.getHead().isBefore(next.getHead()))) {
+                currentOperator = operator;
+                next = caller;
+            }
+        }
+        rivalKey = OrderKey.MAX;
+        for (Operator operator : operators) {
+            Caller rival = operator.equals(currentOperator) ? null : operator.findFirstReady();
+            rivalKey = rival == null ? rivalKey : OrderKey.min(rivalKey, rival.getHead());
+        }
+        return next;
     }
 
     private @Nullable Caller selectRunnable(Operator operator) {

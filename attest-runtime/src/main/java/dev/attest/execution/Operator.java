@@ -35,12 +35,22 @@ final class Operator {
     }
 
     void recordCall(OrderKey key) {
-        lastKey = OrderKey.max(lastKey, key);
+        // A store of a reference costs a memory fence in G1, and most calls have the key of their predecessor.
+        if (lastKey.isBefore(key)) {
+            lastKey = key;
+        }
     }
 
     /** Returns the available caller with the lowest head, or null. It may run unless there is a {@link #getBlocker}. */
     @Nullable
     Caller selectCaller() {
+        Caller first = findFirstReady();
+        blocker = first == null ? null : findBlocker(first);
+        return first;
+    }
+
+    @Nullable
+    Caller findFirstReady() {
         Caller first = null;
         for (int index = 0; index < callers.size(); index++) {
             Caller caller = callers.get(index);
@@ -48,7 +58,6 @@ final class Operator {
                 first = caller;
             }
         }
-        blocker = first == null ? null : findBlocker(first);
         return first;
     }
 

@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.log.FetchedRecords;
+import dev.attest.log.HeaderKeys;
 import dev.attest.program.LogicalTime;
 import dev.attest.program.StageKey;
 import dev.attest.store.CorruptionException;
@@ -9,7 +10,8 @@ import dev.attest.store.io.ByteWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
 
 /** The header that gives a record of an ordered stage its {@link StageKey}. User code never sees it. */
@@ -27,7 +29,14 @@ final class StageHeader {
         time.writeTo(value);
         value.writeVarLong(task);
         value.writeVarLong(callerIndex);
-        return new RecordHeader(KEY, value.toByteArray());
+        return HeaderKeys.createEncodedHeader(KEY, KEY_BYTES, value.toByteArray());
+    }
+
+    /** Returns a new copy of the headers of the record at {@code index}, without this one. */
+    static Headers readUserHeaders(FetchedRecords records, int index) {
+        return records.hasOnlyHeader(index, KEY_BYTES)
+                ? new RecordHeaders()
+                : records.readHeaders(index).remove(KEY);
     }
 
     static @Nullable ByteBuffer findValue(FetchedRecords records, int index) {

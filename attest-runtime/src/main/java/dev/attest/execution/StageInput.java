@@ -24,7 +24,7 @@ final class StageInput {
     private final InputQueue queue;
     private final InputRunner<?, ?> runner;
     private final UUID topicId;
-    private final WaitingRecords memory = new WaitingRecords();
+    private final WaitingRecords memory;
     private final StageBuffer buffer;
     private final MergeTimes mergeTimes;
 
@@ -42,6 +42,7 @@ final class StageInput {
         this.fetched = fetched;
         queue = fetched.getQueue();
         queue.retainBatches();
+        memory = new WaitingRecords(queue::recycleBatch);
         runner = fetched.createBufferedRunner(application, context);
         topicId = Destination.describeTopic(context, fetched.getTopic()).id();
         buffer = new StageBuffer(context.state().getKeyValueStore(BufferKeys.STORE.name()), queue.getPartition());

@@ -34,6 +34,11 @@ final class StageSender extends RecordTransaction.Participant implements Destina
     /** The highest time of the call's records that no source record has. */
     private LogicalTime newTime = LogicalTime.MIN;
 
+    /** The latest header and its content. Under load, many consecutive records have the same. */
+    private @Nullable Header lastHeader;
+
+    private OrderKey lastHeaderKey = OrderKey.MIN;
+
     StageSender(RecordTransaction transaction, TaskProgress progress, EventTimeSpec spec, ExecutionContext context) {
         this.transaction = transaction;
         this.progress = progress;
@@ -64,7 +69,13 @@ final class StageSender extends RecordTransaction.Participant implements Destina
             transaction.enlist(this);
         }
         emissions.add(new Emission(window, time, contentBytes + WaitingRecords.ENTRY_BYTES));
-        return StageHeader.encodeHeader(time, context.partition(), callKey.callerIndex());
+        if (lastHeader == null
+                || lastHeaderKey.callerIndex() != callKey.callerIndex()
+                || lastHeaderKey.time().compareTo(time) != 0) {
+            lastHeader = StageHeader.encodeHeader(time, context.partition(), callKey.callerIndex());
+            lastHeaderKey = new OrderKey(time, callKey.callerIndex());
+        }
+        return lastHeader;
     }
 
     private LogicalTime admitTimestamp(SourceCaller source, long timestampMs) {

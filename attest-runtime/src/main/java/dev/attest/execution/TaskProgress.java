@@ -61,11 +61,15 @@ final class TaskProgress {
     }
 
     void raiseHighestTime(LogicalTime time) {
-        highestTime = LogicalTime.max(highestTime, time);
+        if (highestTime.isBefore(time)) {
+            highestTime = time;
+        }
     }
 
     void recordCall(LogicalTime time) {
-        lastCallTime = LogicalTime.max(lastCallTime, time);
+        if (lastCallTime.isBefore(time)) {
+            lastCallTime = time;
+        }
     }
 
     void countDelayedRecord() {

@@ -7,6 +7,7 @@ import dev.attest.store.InputPosition;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +110,13 @@ final class WaitingRecords {
     /** By offset. The first run is never empty. */
     private final ArrayDeque<Run> runs = new ArrayDeque<>();
 
+    private final Consumer<FetchedRecords> batchRecycler;
     private long addedBytes;
+
+    /** {@code batchRecycler} receives a batch once none of its records waits, if a later batch has been added by then. */
+    WaitingRecords(Consumer<FetchedRecords> batchRecycler) {
+        this.batchRecycler = batchRecycler;
+    }
 
     /** Adds the first record of {@code queue}. */
     void addRecord(StageKey key, InputQueue queue) {
@@ -162,6 +169,7 @@ final class WaitingRecords {
         return count;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Runs share the instance of their batch.
     void removeHead(Run run) {
         boolean isFirst = run.equals(firstRun);
         if (!isFirst) {
@@ -178,7 +186,10 @@ final class WaitingRecords {
         }
         selectFirstRun();
         while (!runs.isEmpty() && runs.getFirst().isEmpty()) {
-            runs.removeFirst();
+            FetchedRecords batch = runs.removeFirst().batch;
+            if (!runs.isEmpty() && runs.getFirst().batch != batch) {
+                batchRecycler.accept(batch);
+            }
         }
     }
 

@@ -75,11 +75,8 @@ public final class TaskWatermarks implements Watermarks, AutoCloseable {
         GlobalTime time = getGlobalTime();
         GlobalTime.Stage received = time.stages().get(stage);
         if (received != null) {
-            return "stage %s waits for task %d, which can still send records of %s"
-                    .formatted(
-                            stage,
-                            received.slowestTask(),
-                            Instant.ofEpochMilli(received.watermark().ms()));
+            return "stage " + stage + " waits for task " + received.slowestTask() + ", which can still send records of "
+                    + Instant.ofEpochMilli(received.watermark().ms());
         }
         return time.missingTask()
                 .map(missing -> "stage %s waits for task %d, which is not running or has not committed yet"
