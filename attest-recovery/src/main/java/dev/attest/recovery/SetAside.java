@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,13 @@ public final class SetAside {
                 log.printLine("Task " + partition
                         + ": kept, because the log cannot rebuild it. Reseed it first, or pass --repeat-results");
             }
+        }
+        if (!log.isNamedAction() && !(unorderedTasks.isEmpty() && tasksWithLostImports.isEmpty())) {
+            log.printLine("Kept the copies of tasks "
+                    + Stream.concat(unorderedTasks.stream(), tasksWithLostImports.stream())
+                            .sorted()
+                            .toList() + ", which can have data that the log lacks");
+            return false;
         }
         if (!unorderedTasks.isEmpty()) {
             log.addRefusal(StateOrder.describeUnknownOrder(unorderedTasks));

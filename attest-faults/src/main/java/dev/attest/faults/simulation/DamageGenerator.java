@@ -13,6 +13,8 @@ import dev.attest.log.ProducerRecords;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.InputProgress;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -255,11 +257,18 @@ final class DamageGenerator {
         CommitPoint last = Objects.requireNonNull(history.getLastCommit(task));
         CommitPoint parent = history.getCommit(task, last.header().sequence() - 1);
         boolean isSibling = scheduler.drawChance(0.6);
+        CommitRecord sibling = new CommitChain(
+                        parent == null ? null : parent.header(), last.offset(), new UUID(1, 1), 0)
+                .createProgressCommit(
+                        parent == null ? InputProgress.INITIAL : parent.header().progress());
         List<byte[]> values = isSibling
-                ? new CommitChain(parent == null ? null : parent.header(), last.offset(), new UUID(1, 1), 0)
-                        .createProgressCommit(last.header().progress())
-                        .encodeParts(environment.scenario().maxRecordBytes())
+                ? sibling.encodeParts(environment.scenario().maxRecordBytes())
                 : List.of(FOREIGN_TEXT.getBytes(StandardCharsets.UTF_8));
+        if (isSibling) {
+            history.addForkCommit(
+                    task,
+                    new CommitPoint(sibling.getHeader(), changelog.getOffsets().end()));
+        }
         environment.recorder().note(isSibling ? "changelog forked" : "foreign text appended", "");
         recordDamage(damage, changelog.getName().toString(), listTasks(damage, changelog));
         values.forEach(value -> cluster.append(new ProducerRecord<>(topics.getChangelog(), task, null, value)));

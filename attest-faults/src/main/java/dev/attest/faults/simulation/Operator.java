@@ -66,15 +66,14 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                     });
                 } catch (AcceptanceRequiredException e) {
                     plans.add(e.getPlan());
-                } catch (RefusalException e) {
-                    if (round > 1) {
-                        throw e;
-                    }
                 }
             }
             if (round > 0 && !plans.isEmpty()) {
                 acceptedHashes.add(plans.get(0).computeHash());
             }
+        }
+        if (!disks.isEmpty()) {
+            throw new IllegalStateException("a disk is not recovered after " + MAX_ACCEPTANCE_COUNT + " rounds");
         }
     }
 

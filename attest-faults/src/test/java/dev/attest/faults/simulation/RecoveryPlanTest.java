@@ -320,6 +320,113 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         assertNextTotal(101);
     }
 
+    @Test
+    void lostCommitsAreReplayedAlthoughARepinCommitsFirst() {
+        StateDisk older = machine.getDisk().copy(2);
+        long groupEnd = environment.cluster().getOffsetLog().getEndOffset();
+        processPayment("first", 1);
+        changelog.truncateTo(keptEndOffset);
+        environment.cluster().getOffsetLog().truncateTo(groupEnd);
+        machine.replaceDisk(older);
+        recreateTopic(getImportTopic());
+
+        acceptEveryPlan(Recovery::resumeTasks);
+
+        assertNextTotal(101);
+    }
+
+    @Test
+    void taskWithoutAnyStateStartsAgainAfterAnAcceptance() {
+        deleteChangelogRecords();
+        machine.replaceDisk(StateDisk.createEmpty(1));
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .extracting(Loss::kind)
+                .contains(Loss.Kind.INCOMPLETE_STATE);
+
+        assertNextTotal(100);
+    }
+
+    @Test
+    void diskThatIsBehindATruncatedChangelogIsTheLastResort() {
+        StateDisk older = machine.getDisk().copy(2);
+        processPayment("first", 1);
+        long lastOffset = changelog.getOffsets().end();
+        processPayment("second", 10);
+        changelog.deleteBefore(lastOffset);
+        machine.replaceDisk(older);
+
+        assertThat(acceptEveryPlan(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY)))
+                .extracting(Loss::kind)
+                .containsExactly(Loss.Kind.INCOMPLETE_STATE);
+        runWithCrashes(Recovery::resumeTasks);
+
+        assertNextTotal(111);
+    }
+
+    @Test
+    void resultThatIsMissingBeforeALaterOneIsPrintedWithoutAnyHistory() {
+        long inputOffset = getInputEnd();
+        loseResultBeforeALaterOne();
+        publishHalt();
+        recreateTopic(changelog.getName().topic());
+        runWithCrashes(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+
+        acceptLoss(Loss.Kind.MISSING_RESULTS, inputOffset, inputOffset + 1);
+    }
+
+    @Test
+    void resultsOfLostCommitsInARecreatedOutputArePrintedAsRepeats() {
+        StateDisk older = machine.getDisk().copy(2);
+        processPayment("first", 1);
+        recreateTopic(changelog.getName().topic());
+        recreateTopic(output.getName().topic());
+        machine.replaceDisk(older);
+        acceptEveryPlan(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .extracting(Loss::kind)
+                .contains(Loss.Kind.REPEATED_RESULTS);
+    }
+
+    @Test
+    void hangingOutputTransactionOfAnUnknownProducerIsAbortedAfterAnAcceptance() {
+        long controlEnd = environment
+                .cluster()
+                .getPartition(environment.getTopics().getControl())
+                .getOffsets()
+                .end();
+        StateDisk older = machine.getDisk().copy(2);
+        processPayment("hanging", 1);
+        var unused = output.loseLastMarker();
+        changelog.truncateTo(keptEndOffset);
+        environment.cluster().getPartition(environment.getTopics().getControl()).truncateTo(controlEnd);
+        environment.cluster().expireTransactionalIds();
+        machine.replaceDisk(older);
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .extracting(Loss::kind)
+                .contains(Loss.Kind.ABORTED_RECORDS);
+
+        assertThat(output.getLastStableOffset()).isEqualTo(output.getOffsets().end());
+    }
+
+    /** Returns the accepted losses. */
+    private List<Loss> acceptEveryPlan(Consumer<Recovery> command) {
+        List<Loss> losses = new ArrayList<>();
+        while (true) {
+            try {
+                runWithCrashes(command);
+                return losses.stream().distinct().toList();
+            } catch (AcceptanceRequiredException e) {
+                assertThat(acceptedHashes.add(e.getPlan().computeHash()))
+                        .as("whether the hash is new")
+                        .isTrue();
+                losses.addAll(e.getPlan().losses());
+            }
+        }
+    }
+
     private List<Long> listEndOffsets() {
         return environment.cluster().listPartitions().stream()
                 .map(partition -> partition.getOffsets().end())

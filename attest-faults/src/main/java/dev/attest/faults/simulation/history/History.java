@@ -219,6 +219,16 @@ public final class History {
         commits.forEach(commit -> addStep(partition, new Step(commit, parent, new TreeMap<>(), List.of())));
     }
 
+    /** Adds a commit without input that another client has appended. It counts only once a task continues it. */
+    public void addForkCommit(int partition, CommitPoint commit) {
+        commitOffsets.add(new CommitOffset(partition, commit.header().hash(), commit.offset()));
+        tasks.get(partition)
+                .byHash
+                .put(
+                        commit.header().hash(),
+                        new Step(commit, findParent(partition, commit), new TreeMap<>(), List.of()));
+    }
+
     /** Returns the latest step with the state of {@code header}, and with as many of its offsets and attributes as possible. */
     private @Nullable Step findSource(int partition, CommitHeader header) {
         Comparator<Step> bySimilarity = Comparator.<Step>comparingLong(step -> inputTopics.stream()
