@@ -64,6 +64,8 @@ So the signal is an object in the store, which only a worker with a fault reads.
 
 With intact disks, the first simulated restore had no standby 30 s after it: a foreign copy counts as blocked, and the coordinator avoids a blocked copy for 5 minutes. Such a copy is no longer reported as blocked while its task is halted or after a restore, if the worker has a store.
 
+Times first ordered the snapshots of two changelogs. A simulated worker whose clock was 60 days behind then made a second restore choose the first changelog. Each manifest now names the changelogs that restores have replaced.
+
 I first let a job with a repartition stage restore too, behind the plan's acceptance. In 4 of 360 simulated runs with damage, the orders job then made calls at other stream times than its specification, which no plan had printed. It is now refused.
 
 The state still passes through the changelog, written by one process. A commit that only names the old snapshot would let the workers load it in parallel, but the manifest names the former topic ID and offsets, and the new changelog lacks the commit that proves it. That is not built.

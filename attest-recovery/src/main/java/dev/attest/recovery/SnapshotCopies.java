@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -56,15 +57,33 @@ final class SnapshotCopies implements CopySource {
                 .orElse(null);
     }
 
-    /** Numbers order the snapshots of one changelog, and only their times order those of two. */
+    /** Returns the newest first. The workers' clocks decide only between changelogs of which neither has replaced the other. */
+    private static List<StoredTask> orderChangelogs(List<StoredTask> changelogs) throws IOException {
+        List<StoredSnapshot> latest = new ArrayList<>();
+        for (StoredTask stored : changelogs) {
+            stored.findLatest().ifPresent(latest::add);
+        }
+        ToLongFunction<StoredSnapshot> successorCounts = snapshot -> latest.stream()
+                .filter(other -> other.manifest()
+                        .replacedChangelogs()
+                        .contains(snapshot.task().changelogId()))
+                .count();
+        return latest.stream()
+                .sorted(Comparator.comparingLong(successorCounts)
+                        .thenComparingLong(snapshot -> -snapshot.entry().timeMs()))
+                .map(StoredSnapshot::task)
+                .toList();
+    }
+
     private Optional<StoredSnapshot> selectSnapshot(int task) {
         try {
-            List<StoredSnapshot> candidates = new ArrayList<>();
-            for (StoredTask stored : storedByTask.getOrDefault(task, List.of())) {
-                findLatest(stored).ifPresent(candidates::add);
+            for (StoredTask stored : orderChangelogs(storedByTask.getOrDefault(task, List.of()))) {
+                Optional<StoredSnapshot> latest = findLatest(stored);
+                if (latest.isPresent()) {
+                    return latest;
+                }
             }
-            return candidates.stream()
-                    .max(Comparator.comparingLong(snapshot -> snapshot.entry().timeMs()));
+            return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,6 +1,7 @@
 package dev.attest.snapshot;
 
 import dev.attest.control.ControlRecord.SnapshotRequest;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ public interface SnapshotHost {
     int getTaskCount();
 
     UUID getDirectoryId();
+
+    List<UUID> listReplacedChangelogs();
 
     long getTruncationDelayMs();
 

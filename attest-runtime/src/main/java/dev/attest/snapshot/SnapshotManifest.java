@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param inventory the files of this snapshot and of {@code earlier}
  * @param earlier the snapshots that are retained, oldest first
  * @param firstKnownNumber the objects with a lower number can belong to snapshots that {@code earlier} lacks
+ * @param replacedChangelogs the topic IDs of the changelogs that restores had replaced, whose snapshots are therefore older
  */
 @SuppressWarnings("ArrayRecordComponent") // Manifests are compared by their hashes.
 public record SnapshotManifest(
@@ -26,7 +27,8 @@ public record SnapshotManifest(
         byte[] checkpoint,
         List<StoredFile> inventory,
         List<Entry> earlier,
-        long firstKnownNumber) {
+        long firstKnownNumber,
+        List<UUID> replacedChangelogs) {
 
     /**
      * The object with the bytes of {@code file}.

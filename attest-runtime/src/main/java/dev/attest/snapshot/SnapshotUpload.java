@@ -44,6 +44,7 @@ final class SnapshotUpload {
             UUID uploadId,
             UUID writerId,
             int taskCount,
+            List<UUID> replacedChangelogs,
             List<Entry> named,
             long timeMs,
             long retentionMs,
@@ -137,6 +138,7 @@ final class SnapshotUpload {
         byte[] bytes = TaskObjects.encodeManifest(plan.createManifest(
                 source.writerId(),
                 source.taskCount(),
+                source.replacedChangelogs(),
                 checkpoint.encodeManifest(),
                 files,
                 source.timeMs() - source.retentionMs()));

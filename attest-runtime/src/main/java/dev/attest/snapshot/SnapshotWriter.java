@@ -283,6 +283,7 @@ public final class SnapshotWriter implements AutoCloseable {
                 host.createId(),
                 host.getDirectoryId(),
                 host.getTaskCount(),
+                host.listReplacedChangelogs(),
                 getCatalog().location().uri().equals(location.uri())
                         ? getCatalog().snapshots()
                         : List.of(),

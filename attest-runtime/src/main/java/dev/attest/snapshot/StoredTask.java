@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -74,6 +75,18 @@ public record StoredTask(
         SnapshotManifest manifest = objects.readManifest(entry);
         objects.requireFiles(manifest, lengths);
         return new StoredSnapshot(this, entry, manifest, TaskInspector.summarizeManifest(manifest.checkpoint()));
+    }
+
+    /** Returns the latest snapshot that {@link #readSnapshot} accepts. */
+    public Optional<StoredSnapshot> findLatest() throws IOException {
+        for (String confirmation : listConfirmations()) {
+            try {
+                return Optional.of(readSnapshot(confirmation));
+            } catch (SnapshotDamageException e) {
+                // A reader of this snapshot reports the damage.
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns whether the owner has retired a snapshot since the listing, which explains missing objects. */

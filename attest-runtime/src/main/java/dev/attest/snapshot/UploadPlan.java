@@ -58,12 +58,24 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
 
     /** Retires each snapshot whose second successor was taken at or before {@code retiredTimeMs}, and so never the last two. */
     SnapshotManifest createManifest(
-            UUID writerId, int taskCount, byte[] checkpoint, List<StoredFile> files, long retiredTimeMs) {
+            UUID writerId,
+            int taskCount,
+            List<UUID> replacedChangelogs,
+            byte[] checkpoint,
+            List<StoredFile> files,
+            long retiredTimeMs) {
         if (base == null) {
             boolean hasUnknownSnapshots =
                     !named.isEmpty() || lengths.keySet().stream().anyMatch(ObjectKind.CONFIRMED::matches);
             return new SnapshotManifest(
-                    number, writerId, taskCount, checkpoint, files, List.of(), hasUnknownSnapshots ? number : 0);
+                    number,
+                    writerId,
+                    taskCount,
+                    checkpoint,
+                    files,
+                    List.of(),
+                    hasUnknownSnapshots ? number : 0,
+                    replacedChangelogs);
         }
         List<Entry> earlier = new ArrayList<>(base.earlier());
         earlier.add(named.get(named.size() - 1));
@@ -82,6 +94,7 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
                 checkpoint,
                 List.copyOf(inventory.values()),
                 List.copyOf(earlier.subList(retiredCount, earlier.size())),
-                firstNumber > base.firstKnownNumber() ? 0 : base.firstKnownNumber());
+                firstNumber > base.firstKnownNumber() ? 0 : base.firstKnownNumber(),
+                replacedChangelogs);
     }
 }

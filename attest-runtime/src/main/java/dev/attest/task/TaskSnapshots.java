@@ -11,6 +11,7 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.TaskStore;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -158,6 +159,13 @@ final class TaskSnapshots implements SnapshotHost, AutoCloseable {
     @Override
     public UUID getDirectoryId() {
         return context.directory().getDirectoryId();
+    }
+
+    @Override
+    public List<UUID> listReplacedChangelogs() {
+        return context.ownership().control().getReplacedChangelogs().stream()
+                .sorted()
+                .toList();
     }
 
     @Override

@@ -43,7 +43,7 @@ class UploadPlanTest {
         StoredFile file = new StoredFile(new FileReference(number, 1, 0), formatFileName(number), "", number);
         putObject(file.name(), new byte[(int) file.file().getDiskBytes()]);
         byte[] bytes = TaskObjects.encodeManifest(
-                plan.createManifest(new UUID(0, 0), 1, new byte[0], List.of(file), retiredTimeMs));
+                plan.createManifest(new UUID(0, 0), 1, List.of(), new byte[0], List.of(file), retiredTimeMs));
         Entry entry = new Entry(
                 number,
                 new RebuildStart(number, number),

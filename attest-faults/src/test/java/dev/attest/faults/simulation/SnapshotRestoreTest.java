@@ -212,6 +212,26 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void secondRestoreReadsNoFileOfTheFirstChangelog() {
+        String firstPrefix = bucket.listTasks().get(0).objects().prefix();
+        loseBothTopics();
+        startWorkersAgain();
+        restoreTasks();
+        bucket.setInterceptor((process, operation, key, call) -> {
+            assertThat(key.startsWith(firstPrefix) && key.endsWith(".run"))
+                    .as(key)
+                    .isFalse();
+            call.apply();
+        });
+        sendPayments(20);
+        loseBothTopics();
+        startWorkersAgain();
+        restoreTasks();
+
+        assertExactResults();
+    }
+
+    @Test
     void earlierSnapshotWritesLostResultsAgain() {
         loseBothTopics();
         SimulatedPartition output = getPartition("totals");

@@ -353,6 +353,8 @@ class SnapshotTest extends SnapshotTestBase {
         waitForNextSnapshot();
         runFor(2_000);
         waitForAllResults();
+        // Without its markers, the last transaction would block the next commit.
+        runFor(50);
         var output = environment.getPartition(environment.getTopics().outputs().get(0), 0);
         output.beginOutage();
         Named latest = getLatest();
