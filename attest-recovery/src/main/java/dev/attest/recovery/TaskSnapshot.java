@@ -10,7 +10,7 @@ import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputPosition;
-import dev.attest.store.Snapshot;
+import dev.attest.store.Rewrite;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
@@ -87,8 +87,8 @@ public final class TaskSnapshot implements AutoCloseable {
             store.exportState(chain, header.progress(), RECORD_BYTES, decoder);
             return;
         }
-        try (Snapshot snapshot = store.openSnapshot(chain, RECORD_BYTES)) {
-            for (CommitRecord record = snapshot.sealNextRecord(); record != null; record = snapshot.sealNextRecord()) {
+        try (Rewrite rewrite = store.openRewrite(chain, RECORD_BYTES)) {
+            for (CommitRecord record = rewrite.sealNextRecord(); record != null; record = rewrite.sealNextRecord()) {
                 decoder.accept(record);
             }
         }

@@ -40,7 +40,7 @@ public final class Follower implements AutoCloseable {
     private long retryAtMs = Long.MIN_VALUE;
     private long nextAuditMs = Long.MIN_VALUE;
     private long appliedCount;
-    private boolean isInsideSnapshot;
+    private boolean isInsideRewrite;
     private long progressCount;
     private long diskWaitStartMs = Long.MAX_VALUE;
 
@@ -59,9 +59,9 @@ public final class Follower implements AutoCloseable {
         return progressCount;
     }
 
-    /** Returns whether the last commit that was read belongs to an unfinished snapshot. */
-    boolean isInsideSnapshot() {
-        return isInsideSnapshot;
+    /** Returns whether the last commit that was read belongs to an unfinished rewrite. */
+    boolean isInsideRewrite() {
+        return isInsideRewrite;
     }
 
     /** Returns the output offsets of the copy's last commit. Requires a passed barrier. */
@@ -228,7 +228,7 @@ public final class Follower implements AutoCloseable {
             if (commit == null) {
                 return;
             }
-            isInsideSnapshot = commit.record().isInsideSnapshot();
+            isInsideRewrite = commit.record().isInsideRewrite();
             if (!chain.accept(commit)) {
                 store.verifyLastCommit(commit.record());
             } else {

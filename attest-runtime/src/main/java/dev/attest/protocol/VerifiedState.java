@@ -50,8 +50,8 @@ public final class VerifiedState {
         store = follower.getCopy().open();
         Changelog changelog = follower.getChangelog();
         CommitPoint last = store.getLastCommit();
-        // An unfinished snapshot shows that the truncation was reported. This owner takes over the repair.
-        if (!follower.isInsideSnapshot() && (last == null || !follower.getCopy().mayRepairChangelog())) {
+        // An unfinished rewrite shows that the truncation was reported. This owner takes over the repair.
+        if (!follower.isInsideRewrite() && (last == null || !follower.getCopy().mayRepairChangelog())) {
             changelog.checkLogStart(logStart, last == null ? null : last.header());
         }
         if (last != null && !store.isComplete()) {

@@ -83,7 +83,7 @@ final class ActiveTask implements Participant {
     private boolean isEnlisted;
     private boolean isEnlistedForRepair;
 
-    /** A snapshot repeats the last commit's positions under this claim, after which no owner would rewind a table. */
+    /** A rewrite repeats the last commit's positions under this claim, after which no owner would rewind a table. */
     private boolean hasUnsealedRewind;
 
     private boolean hasSealedTimeline;
@@ -202,8 +202,8 @@ final class ActiveTask implements Participant {
     boolean processInput() {
         checkStore();
         audit.advanceRounds(store.getLastCommit(), chainMonitor.getCheckedEpoch());
-        if (growth.isSnapshotDue()) {
-            repair.requestSnapshot();
+        if (growth.isRewriteDue()) {
+            repair.requestRewrite();
         }
         if (repair.pollTruncation()) {
             chainMonitor.close();
@@ -300,7 +300,7 @@ final class ActiveTask implements Participant {
     @Nullable
     Stall findBlocker() {
         if (repair.isActive()) {
-            return Blockers.SNAPSHOT;
+            return Blockers.REWRITE;
         }
         Stall input = execution.findInputStall(host.getNowMs());
         if (input != null && input.cause() == Stall.Cause.INPUT_UNREACHABLE) {
@@ -431,7 +431,7 @@ final class ActiveTask implements Participant {
         }
     }
 
-    /** A snapshot repeats the last commit's timeline, which must be this claim's. */
+    /** A rewrite repeats the last commit's timeline, which must be this claim's. */
     private boolean lacksTimeline() {
         return !hasSealedTimeline && level.isAtLeast(FeatureLevel.LEVEL_4);
     }

@@ -19,7 +19,7 @@ final class Blockers {
     /** Not movable, because the tasks of a disk that is only slow would overload the next one. */
     static final Stall DISK = new Stall(Cause.DISK, "the store waits for its writes to the disk", 0, false);
 
-    static final Stall SNAPSHOT = new Stall(Cause.RESTORING, "the owner writes the state to the changelog again", 0);
+    static final Stall REWRITE = new Stall(Cause.RESTORING, "the owner writes the state to the changelog again", 0);
 
     private static final Stall RELEASE =
             new Stall(Cause.SUSPENDED, "the last transaction or the release of the claim is not confirmed", 0);

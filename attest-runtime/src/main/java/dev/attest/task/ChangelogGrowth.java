@@ -15,7 +15,7 @@ import java.util.TreeMap;
 /**
  * Keeps a running task's changelog proportional to its state, through attributes that outlast the owner: the schedules
  * of its truncations, and the bytes that an idle windowed set retains. The entries of a set with its own time do not expire
- * while nothing writes it, and neither does an entry with the brokers' time during a replay of old input. Only a snapshot
+ * while nothing writes it, and neither does an entry with the brokers' time during a replay of old input. Only a rewrite
  * moves the rebuild start past them.
  */
 final class ChangelogGrowth {
@@ -84,7 +84,7 @@ final class ChangelogGrowth {
         return sets.stream().anyMatch(set -> lagMs / 1_000 > set.windowSeconds());
     }
 
-    boolean isSnapshotDue() {
+    boolean isRewriteDue() {
         return retainedBytes > MIN_RETAINED_BYTES
                 && retainedBytes > RETAINED_BYTES_PER_STATE_BYTE * store.getDiskBytes();
     }

@@ -10,7 +10,7 @@ import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.FormatVersion;
-import dev.attest.store.Snapshot;
+import dev.attest.store.Rewrite;
 import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.TaskStore;
 import java.util.Objects;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Watches the start of a running task's changelog. If records that a rebuild needs were deleted, the copies hold the only
- * state, and the owner writes a {@link Snapshot} of it before it processes more input.
+ * state, and the owner writes a {@link Rewrite} of it before it processes more input.
  */
 final class ChangelogRepair implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChangelogRepair.class);
@@ -34,7 +34,7 @@ final class ChangelogRepair implements AutoCloseable {
     private final WorkerContext context;
     private final TaskHost host;
     private @Nullable Request<OffsetRange> offsets;
-    private @Nullable Snapshot snapshot;
+    private @Nullable Rewrite rewrite;
     private long logStart;
 
     /** The offset up to which snapshots permitted a truncation when {@link #logStart} was read. */
@@ -60,7 +60,7 @@ final class ChangelogRepair implements AutoCloseable {
         nextCheckMs = (Math.floorDiv(host.getNowMs(), intervalMs) + 1) * intervalMs;
     }
 
-    /** Advances the checks, and returns whether a snapshot must precede further input. */
+    /** Advances the checks, and returns whether a rewrite must precede further input. */
     boolean pollTruncation() {
         if (offsets == null && host.getNowMs() >= nextCheckMs) {
             offsets = source.requestOffsets();
@@ -102,13 +102,13 @@ final class ChangelogRepair implements AutoCloseable {
                 : Math.max(maxLogStart, last.header().rebuildStart().offset());
     }
 
-    /** Starts a snapshot although the changelog is intact, which moves the rebuild start to its end. */
-    void requestSnapshot() {
+    /** Starts a rewrite although the changelog is intact, which moves the rebuild start to its end. */
+    void requestRewrite() {
         isActive = true;
     }
 
     boolean isAwaitingCheckpoint() {
-        return snapshot == null && !Objects.equals(store.getLastCommit(), store.getDurableCommit());
+        return rewrite == null && !Objects.equals(store.getLastCommit(), store.getDurableCommit());
     }
 
     boolean isActive() {
@@ -119,7 +119,7 @@ final class ChangelogRepair implements AutoCloseable {
         return (int) Math.min(MAX_RECORD_BYTES, context.settings().writeBufferBytes());
     }
 
-    /** Returns whether the next record can be sealed. A snapshot pauses checkpoints, so one precedes it. */
+    /** Returns whether the next record can be sealed. A rewrite pauses checkpoints, so one precedes it. */
     boolean pollReady() {
         if (!isAwaitingCheckpoint()) {
             return true;
@@ -130,15 +130,15 @@ final class ChangelogRepair implements AutoCloseable {
         return false;
     }
 
-    /** Returns the snapshot's next record, or null if an ordinary commit must raise the format version first. */
+    /** Returns the rewrite's next record, or null if an ordinary commit must raise the format version first. */
     @Nullable
     CommitRecord sealNextRecord() {
-        if (snapshot == null) {
+        if (rewrite == null) {
             CommitPoint last = store.getLastCommit();
             if (last == null || last.header().getVersion() == FormatVersion.V1) {
                 return null;
             }
-            snapshot = store.openSnapshot(
+            rewrite = store.openRewrite(
                     new CommitChain(
                             last.header(),
                             Math.max(logStart, last.offset() + 1),
@@ -146,11 +146,11 @@ final class ChangelogRepair implements AutoCloseable {
                             claim.getClaimOffset()),
                     getRecordBytes());
         }
-        return Objects.requireNonNull(snapshot.sealNextRecord());
+        return Objects.requireNonNull(rewrite.sealNextRecord());
     }
 
     void onApplied(CommitRecord record) {
-        if (snapshot != null && !record.isInsideSnapshot()) {
+        if (rewrite != null && !record.isInsideRewrite()) {
             close();
             store.requestCheckpoint();
             isActive = false;
@@ -165,9 +165,9 @@ final class ChangelogRepair implements AutoCloseable {
 
     @Override
     public void close() {
-        if (snapshot != null) {
-            snapshot.close();
-            snapshot = null;
+        if (rewrite != null) {
+            rewrite.close();
+            rewrite = null;
         }
     }
 }

@@ -9,8 +9,8 @@ public interface CommitRecord {
     /** Returns the stores that have a section in this record. */
     List<StoreDefinition> listStores();
 
-    /** Returns whether this is a record of a {@link Snapshot}, and not its last one. */
-    default boolean isInsideSnapshot() {
+    /** Returns whether this is a record of a {@link Rewrite}, and not its last one. */
+    default boolean isInsideRewrite() {
         return false;
     }
 

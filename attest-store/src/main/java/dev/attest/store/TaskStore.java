@@ -107,10 +107,10 @@ public interface TaskStore extends AutoCloseable {
     void exportState(CommitChain chain, InputProgress progress, int targetBytes, Consumer<CommitRecord> records);
 
     /**
-     * Starts a snapshot, in records of about {@code targetBytes}, of a complete store whose last commit ends {@code chain}
+     * Starts a rewrite, in records of about {@code targetBytes}, of a complete store whose last commit ends {@code chain}
      * and is not in format version 1. Until it is closed, maintenance pauses and the write buffer must not be sealed.
      */
-    Snapshot openSnapshot(CommitChain chain, int targetBytes);
+    Rewrite openRewrite(CommitChain chain, int targetBytes);
 
     /** Pins the durable checkpoint, or returns null unless the digests of its commit can prove it. */
     @Nullable

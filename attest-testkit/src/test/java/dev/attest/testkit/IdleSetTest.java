@@ -132,7 +132,7 @@ class IdleSetTest {
             var decoded = record.key() == null && record.value() != null
                     ? decoder.addPart(record.offset(), record.value())
                     : null;
-            snapshotCommitCount += decoded != null && decoded.record().isInsideSnapshot() ? 1 : 0;
+            snapshotCommitCount += decoded != null && decoded.record().isInsideRewrite() ? 1 : 0;
         }
         return snapshotCommitCount;
     }

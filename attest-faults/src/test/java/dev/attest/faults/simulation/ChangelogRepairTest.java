@@ -50,7 +50,7 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
         runFor(60_000);
     }
 
-    private void startSnapshot() {
+    private void startRewrite() {
         runUntilIdle();
         SimulatedPartition changelog =
                 environment.getPartition(environment.getTopics().getChangelog(), 0);
@@ -74,16 +74,16 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
     }
 
     @Test
-    void standbyKeepsItsFilesAndTakesOverAnInterruptedSnapshot() {
-        startSnapshot();
+    void standbyKeepsItsFilesAndTakesOverAnInterruptedRewrite() {
+        startRewrite();
         findOwner().replaceDisk(StateDisk.createEmpty(1));
 
         checkRebuild();
     }
 
     @Test
-    void snapshotThatIsTruncatedInTurnIsWrittenAgain() {
-        startSnapshot();
+    void rewriteThatIsTruncatedInTurnIsWrittenAgain() {
+        startRewrite();
         logStart = commits.get(3).commit().offset();
 
         environment.getPartition(environment.getTopics().getChangelog(), 0).deleteBefore(logStart);

@@ -44,16 +44,16 @@ public final class CommitEncoder {
             int flags,
             long stateDigest,
             List<TableSection> sections) {
-        return encode(chain, progress, rebuildStart, flags, EncodedCommitRecord.NO_SNAPSHOT, stateDigest, sections);
+        return encode(chain, progress, rebuildStart, flags, EncodedCommitRecord.NO_REWRITE, stateDigest, sections);
     }
 
-    /** Encodes the next commit of {@code chain}, which can be part of a snapshot. */
+    /** Encodes the next commit of {@code chain}, which can be part of a rewrite. */
     public EncodedCommitRecord encode(
             CommitChain chain,
             InputProgress progress,
             RebuildStart rebuildStart,
             int flags,
-            long snapshotIndex,
+            long rewriteIndex,
             long stateDigest,
             List<TableSection> sections) {
         CommitHeader.Extension extension = null;
@@ -82,14 +82,14 @@ public final class CommitEncoder {
                         rebuildStart,
                         extension),
                 flags,
-                snapshotIndex,
+                rewriteIndex,
                 sections);
         remainingBytes -= record.getByteCount();
         lastHash = record.getHeader().hash();
         return record;
     }
 
-    /** The intervals count only this encoder's records, so the schema of another's, such as a snapshot's, is not reused. */
+    /** The intervals count only this encoder's records, so the schema of another's, such as a rewrite's, is not reused. */
     private CommitHeader.@Nullable Extension findReusableSchema(CommitChain chain) {
         CommitHeader parent = chain.parent();
         return parent != null && parent.hash().equals(lastHash) && remainingCommitCount > 0 && remainingBytes > 0

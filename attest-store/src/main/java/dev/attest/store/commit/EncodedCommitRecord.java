@@ -39,10 +39,10 @@ public final class EncodedCommitRecord implements CommitRecord {
     /** The record carries its schema, not only the fingerprint. */
     static final int SCHEMA_FLAG = 4;
 
-    /** The snapshot index of a record that is not part of a snapshot. */
-    public static final long NO_SNAPSHOT = -1;
+    /** The rewrite index of a record that is not part of a rewrite. */
+    public static final long NO_REWRITE = -1;
 
-    private static final TaggedFields.Tag SNAPSHOT_INDEX_TAG = TaggedFields.Tag.createRequired(1);
+    private static final TaggedFields.Tag REWRITE_INDEX_TAG = TaggedFields.Tag.createRequired(1);
     private static final int MAX_PART_HEADER_BYTES = 11;
     private static final Hasher128 VERSION_1_HASHER = Hashing.xxh3_128(1);
     private static final Hasher128 VERSION_2_HASHER = Hashing.xxh3_128(2);
@@ -52,7 +52,7 @@ public final class EncodedCommitRecord implements CommitRecord {
     private final int end;
     private final CommitHeader header;
     private final int flags;
-    private final long snapshotIndex;
+    private final long rewriteIndex;
     private final List<TableSection> sections = new ArrayList<>(4);
 
     private EncodedCommitRecord(
@@ -62,7 +62,7 @@ public final class EncodedCommitRecord implements CommitRecord {
         end = start + input.getRemaining() + getHashBytes(version);
         if (version == FormatVersion.V1) {
             names.rewind();
-            snapshotIndex = NO_SNAPSHOT;
+            rewriteIndex = NO_REWRITE;
             header = HeaderCodec.readHeader(input, hash, null, names);
             flags = input.readVarIntAtMost(RESET_FLAG | CONTINUED_FLAG);
             for (int count = input.readCount(); count > 0; count--) {
@@ -80,9 +80,9 @@ public final class EncodedCommitRecord implements CommitRecord {
             for (StoreDefinition definition : schema.stores()) {
                 readSection(definition, input);
             }
-            ByteReader index = TaggedFields.readFrom(input, "a commit record", SNAPSHOT_INDEX_TAG)
-                    .findField(SNAPSHOT_INDEX_TAG);
-            snapshotIndex = index == null ? NO_SNAPSHOT : index.readVarLong();
+            ByteReader index = TaggedFields.readFrom(input, "a commit record", REWRITE_INDEX_TAG)
+                    .findField(REWRITE_INDEX_TAG);
+            rewriteIndex = index == null ? NO_REWRITE : index.readVarLong();
         }
         input.requireEnd();
     }
@@ -93,7 +93,7 @@ public final class EncodedCommitRecord implements CommitRecord {
     }
 
     /** Ignores the hash in {@code header}. */
-    static EncodedCommitRecord encode(CommitHeader header, int flags, long snapshotIndex, List<TableSection> sections) {
+    static EncodedCommitRecord encode(CommitHeader header, int flags, long rewriteIndex, List<TableSection> sections) {
         int capacity = 256;
         for (TableSection section : sections) {
             capacity += 48 + section.end() - section.start();
@@ -119,9 +119,9 @@ public final class EncodedCommitRecord implements CommitRecord {
             }
             HeaderCodec.writeHeader(body, header);
             sections.forEach(section -> writeSection(body, section));
-            TaggedFields fields = snapshotIndex == NO_SNAPSHOT
+            TaggedFields fields = rewriteIndex == NO_REWRITE
                     ? TaggedFields.EMPTY
-                    : TaggedFields.EMPTY.withField(SNAPSHOT_INDEX_TAG, field -> field.writeVarLong(snapshotIndex));
+                    : TaggedFields.EMPTY.withField(REWRITE_INDEX_TAG, field -> field.writeVarLong(rewriteIndex));
             fields.writeTo(body);
         }
         ByteReader content = new ByteReader(body.getArray(), 0, body.getLength());
@@ -170,19 +170,19 @@ public final class EncodedCommitRecord implements CommitRecord {
         return (flags & CONTINUED_FLAG) != 0;
     }
 
-    /** Returns the number of earlier records in this record's snapshot, or {@link #NO_SNAPSHOT}. */
-    public long getSnapshotIndex() {
-        return snapshotIndex;
+    /** Returns the number of earlier records in this record's rewrite, or {@link #NO_REWRITE}. */
+    public long getRewriteIndex() {
+        return rewriteIndex;
     }
 
     /** Returns whether the sections only repeat state for a reader whose first commit was {@code baseSequence}. */
     public boolean repeatsStateFor(long baseSequence) {
-        return snapshotIndex != NO_SNAPSHOT && header.sequence() - snapshotIndex != baseSequence;
+        return rewriteIndex != NO_REWRITE && header.sequence() - rewriteIndex != baseSequence;
     }
 
     @Override
-    public boolean isInsideSnapshot() {
-        return snapshotIndex != NO_SNAPSHOT && isContinued();
+    public boolean isInsideRewrite() {
+        return rewriteIndex != NO_REWRITE && isContinued();
     }
 
     public List<TableSection> getSections() {

@@ -12,7 +12,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.PinnedCheckpoint;
-import dev.attest.store.Snapshot;
+import dev.attest.store.Rewrite;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreException;
@@ -49,8 +49,8 @@ final class LocalTaskStore implements TaskStore {
 
     private boolean isClosed;
 
-    /** A snapshot reads the current files, which a finished job would replace. */
-    private boolean isSnapshotOpen;
+    /** A rewrite reads the current files, which a finished job would replace. */
+    private boolean isRewriteOpen;
 
     LocalTaskStore(
             SharedResources shared, TaskIdentity identity, TaskDirectory directory, long seed, Runnable onClose) {
@@ -152,7 +152,7 @@ final class LocalTaskStore implements TaskStore {
         EncodedCommitRecord record = (EncodedCommitRecord) committed.record();
         state.requireChild(record.getHeader());
         boolean isRepeated = state.isRepeatedBy(record);
-        if (buffer != null && !isSnapshotOpen && !buffer.consumeSealedLayer(record.getHeader())) {
+        if (buffer != null && !isRewriteOpen && !buffer.consumeSealedLayer(record.getHeader())) {
             dropBuffer();
         }
         if (record.isReset() && state.getLastCommit() != null) {
@@ -193,7 +193,7 @@ final class LocalTaskStore implements TaskStore {
 
     @Override
     public void runMaintenance(long nowMs) {
-        if (!isSnapshotOpen) {
+        if (!isRewriteOpen) {
             runOrFail(() -> maintenance.advance(nowMs));
         }
     }
@@ -240,7 +240,7 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
-    public Snapshot openSnapshot(CommitChain chain, int targetBytes) {
+    public Rewrite openRewrite(CommitChain chain, int targetBytes) {
         requireComplete();
         CommitPoint last = state.getLastCommit();
         CommitHeader parent = chain.parent();
@@ -252,9 +252,9 @@ final class LocalTaskStore implements TaskStore {
                     "a rewrite must follow the store's last commit, which must not be in format version 1");
         }
         StateExporter exporter =
-                new StateExporter(state, StateExporter.Mode.SNAPSHOT, chain, parent.progress(), targetBytes);
-        isSnapshotOpen = true;
-        return new Snapshot() {
+                new StateExporter(state, StateExporter.Mode.REWRITE, chain, parent.progress(), targetBytes);
+        isRewriteOpen = true;
+        return new Rewrite() {
             @Override
             public @Nullable CommitRecord sealNextRecord() {
                 requireUsable();
@@ -263,7 +263,7 @@ final class LocalTaskStore implements TaskStore {
 
             @Override
             public void close() {
-                isSnapshotOpen = false;
+                isRewriteOpen = false;
             }
         };
     }

@@ -22,8 +22,8 @@ record RebuildPlan(long endSequence, Map<String, RebuildStart> sweepStarts) {
 
     static RebuildPlan fromCommit(CommitRecord commit) {
         long sequence = commit.getHeader().sequence();
-        if (commit.isInsideSnapshot()) {
-            // Its sections name the start of the snapshot, which a replay from the rebuild start skips.
+        if (commit.isInsideRewrite()) {
+            // Its sections name the start of the rewrite, which a replay from the rebuild start skips.
             return new RebuildPlan(sequence, Map.of());
         }
         Map<String, RebuildStart> sweepStarts = new HashMap<>();

@@ -25,8 +25,8 @@ final class StateExporter {
     enum Mode {
         /** They replace it, so one transaction must commit all of them. */
         REPLACEMENT,
-        /** They repeat it; see {@link dev.attest.store.Snapshot}. */
-        SNAPSHOT
+        /** They repeat it; see {@link dev.attest.store.Rewrite}. */
+        REWRITE
     }
 
     /** Every record carries its schema, because the offsets of all but the first are unknown. */
@@ -72,7 +72,7 @@ final class StateExporter {
         }
         List<TableSection> content = nextSection == null ? List.of() : List.of(nextSection);
         nextSection = readSection();
-        CommitRecord record = mode == Mode.SNAPSHOT ? encodeSnapshot(content) : encodeReplacement(content);
+        CommitRecord record = mode == Mode.REWRITE ? encodeRewrite(content) : encodeReplacement(content);
         chain = new CommitChain(record.getHeader(), chain.nextOffset(), chain.sessionId(), chain.claimOffset());
         recordCount++;
         return record;
@@ -89,7 +89,7 @@ final class StateExporter {
                 content);
     }
 
-    private CommitRecord encodeSnapshot(List<TableSection> content) {
+    private CommitRecord encodeRewrite(List<TableSection> content) {
         CommitHeader parent = Objects.requireNonNull(chain.parent());
         if (nextSection == null
                 && parent.getStateDigest() != CommitHeader.NO_DIGEST

@@ -87,8 +87,8 @@ public final class TaskInspector {
         content.stores()
                 .forEach(store ->
                         summaries.put(store.definition(), new TableSummary(store.entryCount(), store.digest())));
-        // A section inside a snapshot summarizes only the entries up to it.
-        boolean hasSummaries = content.isComplete() && !logged.isInsideSnapshot();
+        // A section inside a rewrite summarizes only the entries up to it.
+        boolean hasSummaries = content.isComplete() && !logged.isInsideRewrite();
         for (TableSection section :
                 hasSummaries ? ((EncodedCommitRecord) logged).getSections() : List.<TableSection>of()) {
             TableSummary expected = section.definition().kind() == StoreDefinition.Kind.KEY_VALUE

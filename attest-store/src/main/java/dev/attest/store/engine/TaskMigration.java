@@ -60,9 +60,9 @@ record TaskMigration(CommitHeader end, Map<String, WindowedSetTable.Migration> s
         CommitHeader header = record.getHeader();
         EncodedCommitRecord encoded = (EncodedCommitRecord) record;
         long startSequence = end.rebuildStart().sequence();
-        // The rebuild start moves into a snapshot as its first entries expire.
-        boolean isRepeated = encoded.getSnapshotIndex() != EncodedCommitRecord.NO_SNAPSHOT
-                && header.sequence() - encoded.getSnapshotIndex() > startSequence;
+        // The rebuild start moves into a rewrite as its first entries expire.
+        boolean isRepeated = encoded.getRewriteIndex() != EncodedCommitRecord.NO_REWRITE
+                && header.sequence() - encoded.getRewriteIndex() > startSequence;
         for (TableSection section : encoded.getSections()) {
             WindowedSetTable.Migration set = sets.get(section.definition().name());
             if (set != null

@@ -179,10 +179,10 @@ final class TaskState implements StateReader, AutoCloseable {
             }
             store.table().apply(commit, definition, section.openReader(), sealer != null);
         }
-        if (record.getSnapshotIndex() != EncodedCommitRecord.NO_SNAPSHOT && !record.isContinued()) {
+        if (record.getRewriteIndex() != EncodedCommitRecord.NO_REWRITE && !record.isContinued()) {
             for (Store store : stores.values()) {
                 if (store.table() instanceof KeyValueTable table) {
-                    table.endSweepWithSnapshot(header.rebuildStart(), header.sequence());
+                    table.endSweepWithRewrite(header.rebuildStart(), header.sequence());
                 }
             }
         }
@@ -195,7 +195,7 @@ final class TaskState implements StateReader, AutoCloseable {
                         || lacksSkippedChanges(baseSequence));
     }
 
-    /** Returns whether {@code record} belongs to a snapshot with which this state did not begin. */
+    /** Returns whether {@code record} belongs to a rewrite with which this state did not begin. */
     boolean isRepeatedBy(EncodedCommitRecord record) {
         return record.repeatsStateFor(range == null ? record.getHeader().sequence() : range.baseSequence());
     }

@@ -37,7 +37,7 @@ final class TransferredRebuildStart {
         CommitHeader header = logged.getHeader();
         for (TableSection section : logged.getSections()) {
             if (section.definition().name().equals(name)
-                    && logged.getSnapshotIndex() == EncodedCommitRecord.NO_SNAPSHOT) {
+                    && logged.getRewriteIndex() == EncodedCommitRecord.NO_REWRITE) {
                 table.verifySweep(section.openReader(), TableCommit.fromHeader(header, 0));
                 return;
             }

@@ -152,7 +152,7 @@ final class CommittedEntries implements KeyValueReader {
     /** Freezes the memtable, after which the store has {@code digest}. The job calls {@code onInstall} last. */
     TableJob prepareFlush(long digest, FormatVersion version, Runnable onInstall) {
         StateTransition transition = new StateTransition(runs.getLastDigest(), digest);
-        FrozenMemtable frozen = new FrozenMemtable(log.createSnapshot(), frozenEnd, committedEnd);
+        FrozenMemtable frozen = new FrozenMemtable(log.createRewrite(), frozenEnd, committedEnd);
         boolean hasOlderRuns = !runs.copyRuns().isEmpty();
         frozenEnd = committedEnd;
         return new TableJob() {

@@ -321,10 +321,10 @@ public final class KeyValueTable implements Table {
         return new SectionExporter(committed.openIndependentCursor(), state.content, context.name(), targetBytes);
     }
 
-    /** Counts the snapshot that began at {@code start} as a complete sweep. */
-    public void endSweepWithSnapshot(RebuildStart start, long endSequence) {
+    /** Counts the rewrite that began at {@code start} as a complete sweep. */
+    public void endSweepWithRewrite(RebuildStart start, long endSequence) {
         if (baseSequence > endSequence) {
-            // The rebuild has skipped the snapshot for a later sweep.
+            // The rebuild has skipped the rewrite for a later sweep.
             return;
         }
         baseSequence = Math.min(baseSequence, start.sequence());

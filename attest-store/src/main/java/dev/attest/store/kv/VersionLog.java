@@ -57,11 +57,11 @@ final class VersionLog {
     }
 
     /** Returns a view for another thread, which may read the versions that no longer change. */
-    VersionLog createSnapshot() {
-        VersionLog snapshot = new VersionLog();
-        snapshot.segments = segments.clone();
-        snapshot.firstSegment = firstSegment;
-        return snapshot;
+    VersionLog createRewrite() {
+        VersionLog rewrite = new VersionLog();
+        rewrite.segments = segments.clone();
+        rewrite.firstSegment = firstSegment;
+        return rewrite;
     }
 
     /** Appends a version whose value, of {@code valueLength} bytes or -1 for none, {@link #setValue} then fills in. */

@@ -6,7 +6,7 @@ import dev.attest.store.CommitChain;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.FeatureLevel;
-import dev.attest.store.Snapshot;
+import dev.attest.store.Rewrite;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
@@ -45,7 +45,7 @@ class TransferredRebuildStartTest extends ManifestTestBase {
     }
 
     @Test
-    void checkpointInsideASnapshotIsRefusedUntilTheNextCheckpoint() throws IOException {
+    void checkpointInsideARewriteIsRefusedUntilTheNextCheckpoint() throws IOException {
         try (StateDirectory directory = openDirectory()) {
             TaskStore store = directory.openTask(IDENTITY);
             store.setFeatureLevel(FeatureLevel.LATEST);
@@ -58,9 +58,9 @@ class TransferredRebuildStartTest extends ManifestTestBase {
             commitBuffer(store, buffer);
             commitBuffer(store, buffer);
             CommitChain chain = new CommitChain(store.getLastCommit().header(), log.size(), new UUID(2, 2), 0);
-            try (Snapshot snapshot = store.openSnapshot(chain, 64)) {
-                CommittedRecord first = new CommittedRecord(snapshot.sealNextRecord(), log.size());
-                assertThat(first.record().isInsideSnapshot()).isTrue();
+            try (Rewrite rewrite = store.openRewrite(chain, 64)) {
+                CommittedRecord first = new CommittedRecord(rewrite.sealNextRecord(), log.size());
+                assertThat(first.record().isInsideRewrite()).isTrue();
                 log.add(first);
                 store.apply(first);
             }

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A snapshot together with the other uses of its store and its changelog. */
-class SnapshotTest {
+/** A rewrite together with the other uses of its store and its changelog. */
+class RewriteTest {
     private static final UUID SESSION_ID = new UUID(2, 2);
     private static final StoreDefinition TOTALS = new StoreDefinition("totals", StoreDefinition.Kind.KEY_VALUE, 0);
     private static final StoreDefinition SEEN = new StoreDefinition("seen", StoreDefinition.Kind.WINDOWED_SET, 1_000);
@@ -54,7 +54,7 @@ class SnapshotTest {
         writeTotals();
         byte[] key = encodeKey(queriedIndex);
 
-        writeSnapshot(() -> {
+        writeRewrite(() -> {
             KeyValueReader totals = store.readCommitted().getKeyValueStore("totals");
             assertThat(totals.get(key)).isEqualTo(key);
             assertThat(totals.scan(key, null, 1)).hasSize(1);
@@ -68,7 +68,7 @@ class SnapshotTest {
     @Test
     void nextCommitIsDecodedWithoutReadingItAgain() {
         WriteBuffer buffer = writeTotals();
-        writeSnapshot(() -> {});
+        writeRewrite(() -> {});
         long endOffset = log.size();
 
         commitBuffer(buffer, 0);
@@ -87,7 +87,7 @@ class SnapshotTest {
         store.setFeatureLevel(FeatureLevel.LATEST);
         commitBuffer(buffer, 1_000);
         long firstSequence = store.getLastCommit().header().sequence() + 1;
-        writeSnapshot(() -> {});
+        writeRewrite(() -> {});
         rebuildStore();
         commitBuffer(store.openWriteBuffer(List.of(SEEN)), 1_500);
         assertThat(store.getLastCommit().header().rebuildStart().sequence()).isGreaterThan(firstSequence);
@@ -110,10 +110,10 @@ class SnapshotTest {
         return buffer;
     }
 
-    private void writeSnapshot(Runnable afterRecord) {
+    private void writeRewrite(Runnable afterRecord) {
         CommitChain chain = new CommitChain(store.getLastCommit().header(), log.size(), SESSION_ID, 0);
-        try (Snapshot snapshot = store.openSnapshot(chain, RECORD_BYTES)) {
-            for (CommitRecord record = snapshot.sealNextRecord(); record != null; record = snapshot.sealNextRecord()) {
+        try (Rewrite rewrite = store.openRewrite(chain, RECORD_BYTES)) {
+            for (CommitRecord record = rewrite.sealNextRecord(); record != null; record = rewrite.sealNextRecord()) {
                 assertThat(log.size()).as("record count").isLessThan(MAX_RECORD_COUNT);
                 applyRecord(record);
                 afterRecord.run();
