@@ -286,6 +286,14 @@ public final class Reseed {
                 && !selection.acceptMissingResults(Objects.requireNonNull(task), progress)) {
             return;
         }
+        if (task == null && copies.isBackup()) {
+            log.addLoss(
+                    Loss.Kind.REPEATED_RESULTS,
+                    partition,
+                    policy.mayRepeat(),
+                    "its results cannot be compared with its input, so it writes those of all input after "
+                            + DamagedLog.formatPositions(progress) + " again");
+        }
         String damage = copies.findDamage(copy);
         if (damage != null) {
             log.printLine("Task " + partition + ": skipped, because " + damage);

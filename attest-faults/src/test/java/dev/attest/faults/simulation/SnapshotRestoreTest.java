@@ -22,13 +22,20 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One payments task is restored from snapshots that lack its last results. Each payment adds 1 to one total. */
 class SnapshotRestoreTest extends LoadedFleetTestBase {
+    private static final SimulatedBucket.Interceptor READ_ONLY = (process, operation, key, call) -> {
+        if (operation == SimulatedBucket.Operation.PUT) {
+            throw new IOException("the store is read-only");
+        }
+        call.apply();
+    };
+
     private History history;
     private SimulatedBucket bucket;
     private int paymentCount;
@@ -67,17 +74,11 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
         bucket.setSettings(process -> new SnapshotSettings(URI.create("s3://bucket/"), false, 5_000, 60_000));
     }
 
-    @BeforeEach
-    void runUntilResultsFollowTheLastSnapshot() {
+    private void runUntilResultsFollowTheLastSnapshot() {
         startWorkers(2, 1, 1, 0);
         producer.stop();
         sendPayments(40);
-        bucket.setInterceptor((process, operation, key, call) -> {
-            if (process != null && operation == SimulatedBucket.Operation.PUT) {
-                throw new IOException("the store is read-only");
-            }
-            call.apply();
-        });
+        bucket.setInterceptor(READ_ONLY);
         sendPayments(5);
         assertThat(getPartition(environment.getTopics().getChangelog())
                         .getOffsets()
@@ -171,6 +172,7 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
     @CsvSource({"true, true, true", "true, true, false", "true, false, true", "true, false, false", "false, true, true"
     })
     void lostTopicsNeedNoAcceptance(boolean losesChangelog, boolean losesControl, boolean losesDisks) {
+        runUntilResultsFollowTheLastSnapshot();
         stopWorkers();
         if (losesChangelog) {
             recreateTopic(environment.getTopics().getChangelog());
@@ -196,6 +198,7 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
 
     @Test
     void earlierSnapshotReplacesTheDamagedOnesThatTheChangelogNames() {
+        runUntilResultsFollowTheLastSnapshot();
         stopWorkers();
         List<String> manifests = bucket.objects.keySet().stream()
                 .filter(key -> key.endsWith(".manifest"))
@@ -213,6 +216,7 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
 
     @Test
     void secondRestoreReadsNoFileOfTheFirstChangelog() {
+        runUntilResultsFollowTheLastSnapshot();
         String firstPrefix = bucket.listTasks().get(0).objects().prefix();
         loseBothTopics();
         startWorkersAgain();
@@ -231,8 +235,26 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
         assertExactResults();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void snapshotFromBeforeTheFirstPaymentNeedsNoAcceptance(int laterCount) {
+        startWorkers(2, 1, 1, 0);
+        producer.stop();
+        runFor(20_000);
+        bucket.setInterceptor(READ_ONLY);
+        sendPayments(laterCount);
+        loseBothTopics();
+        loseDisks();
+        startWorkersAgain();
+        restoreTasks();
+        sendPayments(2);
+
+        assertExactResults();
+    }
+
     @Test
     void earlierSnapshotWritesLostResultsAgain() {
+        runUntilResultsFollowTheLastSnapshot();
         loseBothTopics();
         SimulatedPartition output = getPartition("totals");
         output.truncateTo(output.readCommitted(0).get(20).offset());
@@ -245,6 +267,7 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
 
     @Test
     void deletedInputNeedsAnAcceptedPlanAndKeepsTheDisksUntilThen() {
+        runUntilResultsFollowTheLastSnapshot();
         loseBothTopics();
         getPartition("payments").deleteBefore(paymentCount - 1);
         startWorkersAgain();
