@@ -117,7 +117,8 @@ abstract class LocalCopyTestBase {
                 new SharedQueries(log, program.getTopics(), monitor, scheduler, settings),
                 partitionMonitor,
                 new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()),
-                new SnapshotService(SnapshotSettings.DEFAULT));
+                new SnapshotService(SnapshotSettings.DEFAULT),
+                /* resultFormat= */ null);
     }
 
     /** The entry stays in its window, so a rebuild starts at the first commit. */

@@ -55,9 +55,9 @@ public final class LogAudit implements AutoCloseable {
                     ? new Halt(partition, String.valueOf(e.getMessage()))
                     : null;
         }
-        String loss = Optional.ofNullable(
-                        LostCommits.findEvidence(source, control, description, partition, /* isFenced= */ false)
-                                .describeLoss())
+        String loss = Optional.ofNullable(LostCommits.findEvidence(
+                                source, control, description, partition, /* isFenced= */ false, /* format= */ null)
+                        .describeLoss())
                 .or(() -> EvidenceReader.runCheck(
                                 source.getLog(),
                                 source.getScheduling(),

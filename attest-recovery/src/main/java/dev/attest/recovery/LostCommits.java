@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.LostCommitCheck;
+import dev.attest.audit.NamedResultSearch;
 import dev.attest.audit.OrphanScope;
 import dev.attest.audit.OutputAudit;
 import dev.attest.audit.PartitionMonitor;
@@ -14,6 +15,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.Definition;
 import dev.attest.control.OutputOffsets;
+import dev.attest.control.PatternResultFormat;
 import dev.attest.control.PublishedCommit;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -40,9 +42,25 @@ import org.jspecify.annotations.Nullable;
  * @param inGroup describes such a commit in the consumer group
  */
 record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
+    static LostCommits findEvidence(DamagedLog log, int partition) {
+        ResultFormat format = log.getEnvironment().getResultFormat();
+        return findEvidence(
+                log.getSource(),
+                log.getControl(),
+                log.getDescription(),
+                partition,
+                log.isFenced(partition),
+                new PatternResultFormat(format.resultPattern(), format.idParser(), /* startOffsets= */ null));
+    }
+
     /** Blocks. {@code isFenced} states that no session of the task can commit any more. */
     static LostCommits findEvidence(
-            ChangelogSource source, ControlView control, LogDescription description, int partition, boolean isFenced) {
+            ChangelogSource source,
+            ControlView control,
+            LogDescription description,
+            int partition,
+            boolean isFenced,
+            @Nullable PatternResultFormat format) {
         Log log = source.getLog();
         BlockingScheduling scheduling = source.getScheduling();
         CommitPoint last = source.findLastCommitPoint(partition, 0);
@@ -65,7 +83,16 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 last,
                 control,
                 description,
-                new PartitionMonitor(log, scheduling::getNowMs));
+                new PartitionMonitor(log, scheduling::getNowMs),
+                format == null || last == null
+                        ? null
+                        : NamedResultSearch.Inputs.create(
+                                format,
+                                last.header().progress().positions().keySet().stream()
+                                        .filter(description.topics()::containsKey)
+                                        .toList(),
+                                last.header().progress(),
+                                /* hasHeldInput= */ false));
         reader.waitWhileAdvancing(scheduling, () -> reader.poll(scope));
 
         for (var topic : description.topics().entrySet()) {
@@ -113,9 +140,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     }
 
     static boolean hasEvidence(DamagedLog log, int partition) {
-        return findEvidence(log.getSource(), log.getControl(), log.getDescription(), partition, log.isFenced(partition))
-                        .describeLoss()
-                != null;
+        return findEvidence(log, partition).describeLoss() != null;
     }
 
     /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */
@@ -150,15 +175,8 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
 
     /** Adds a loss if an output has results of a later commit than the last one. */
     static void checkLaterResults(DamagedLog log, int partition, ResultPolicy policy) {
-        String laterResult = policy.isMatchConfirmed()
-                ? null
-                : findEvidence(
-                                log.getSource(),
-                                log.getControl(),
-                                log.getDescription(),
-                                partition,
-                                log.isFenced(partition))
-                        .inOutput();
+        String laterResult =
+                policy.isMatchConfirmed() ? null : findEvidence(log, partition).inOutput();
         if (laterResult != null) {
             log.addLoss(
                     Loss.Kind.REPEATED_RESULTS,

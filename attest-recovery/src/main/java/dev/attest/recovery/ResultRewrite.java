@@ -185,14 +185,7 @@ final class ResultRewrite {
             // Lost commits can have later results.
             boolean isBounded = isExact
                     || (!LostCommits.hasLostReceipt(log, partition)
-                            && LostCommits.findEvidence(
-                                                    log.getSource(),
-                                                    log.getControl(),
-                                                    log.getDescription(),
-                                                    partition,
-                                                    log.isFenced(partition))
-                                            .describeLoss()
-                                    == null);
+                            && LostCommits.findEvidence(log, partition).describeLoss() == null);
             log.addLoss(
                     new Loss(
                             Loss.Kind.REPEATED_RESULTS,

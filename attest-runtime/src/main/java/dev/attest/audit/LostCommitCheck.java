@@ -41,8 +41,7 @@ public final class LostCommitCheck {
     private final boolean lacksFirstBaseline;
     private final List<CompletableFuture<Optional<LogDamageException>>> searches = new ArrayList<>();
     private final List<WriteReceipt.Append> lostAppends = new ArrayList<>();
-    private CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> sharedSearch =
-            completedFuture(Optional.empty());
+    private CompletableFuture<Optional<LogDamageException>> sharedSearch = completedFuture(Optional.empty());
     private @Nullable WriteReceipt receipt;
     private @Nullable CompletableFuture<?> receiptCheck;
 
@@ -151,13 +150,16 @@ public final class LostCommitCheck {
         }
         if (startOffset != null && startOffset < output.offset()) {
             TopicPartition partition = new TopicPartition(output.topic(), changelog.partition());
+            NamedResultSearch named = new NamedResultSearch(scope);
             searches.add(new OrphanResultSearch(
                             scope,
-                            last == null ? 0 : last.offset(),
+                            named,
                             partition,
                             /* includesUnlisted= */ !lacksFirstBaseline || scope.mayLackAllRecords())
                     .findOrphan(new OffsetRange(startOffset, output.offset()), awaitsMarkers)
-                    .thenApply(orphan -> orphan.map(trace -> createException(partition, trace))));
+                    .thenCompose(orphan -> orphan.isPresent()
+                            ? completedFuture(orphan.map(trace -> createException(partition, trace)))
+                            : findNamedOrphan(named)));
         }
     }
 
@@ -171,17 +173,28 @@ public final class LostCommitCheck {
         if (scope.hasElection()
                 && !topics.isEmpty()
                 && scope.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
-            sharedSearch = SharedOrphanSearch.findOrphan(scope, topics);
+            NamedResultSearch named = new NamedResultSearch(scope);
+            sharedSearch = SharedOrphanSearch.findOrphan(scope, named, topics)
+                    .thenCompose(orphan -> findNamedOrphan(named)
+                            .thenApply(own -> own.or(() ->
+                                    orphan.map(found -> createLoss(describeResults(found.getKey(), found.getValue())
+                                            + ", unless they are those of another task")))));
         }
     }
 
     /** Returns the finding of that search, or null, once it has ended. */
     public @Nullable LogDamageException findSharedEvidence() {
-        return sharedSearch
-                .join()
-                .map(found -> createLoss("commits whose results are in " + found.getKey() + ", as at offset "
-                        + found.getValue() + ", unless they are those of another task"))
-                .orElse(null);
+        return sharedSearch.join().orElse(null);
+    }
+
+    private CompletableFuture<Optional<LogDamageException>> findNamedOrphan(NamedResultSearch named) {
+        return named.findOrphan()
+                .thenApply(orphan -> orphan.map(result -> createLoss(
+                        describeResults(new TopicPartition(result.topic(), result.partition()), result.offset()))));
+    }
+
+    private static String describeResults(TopicPartition output, long offset) {
+        return "commits whose results are in " + output + ", as at offset " + offset;
     }
 
     private LogDamageException createException(TopicPartition output, Trace orphan) {
@@ -189,7 +202,7 @@ public final class LostCommitCheck {
         return orphan.isOpen()
                 ? new HangingTransaction(output, first.baseOffset(), first.getTransactionId())
                         .createException(changelog)
-                : createLoss("commits whose results are in " + output + ", as at offset " + first.baseOffset());
+                : createLoss(describeResults(output, first.baseOffset()));
     }
 
     /** Returns whether all searches have ended. */

@@ -3,6 +3,7 @@ package dev.attest.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -26,17 +28,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param includesUnlisted whether sessions count that the control topic does not list. They can be from before a reset
  */
-record OrphanResultSearch(OrphanScope scope, long commitOffset, TopicPartition output, boolean includesUnlisted) {
+record OrphanResultSearch(OrphanScope scope, NamedResultSearch named, TopicPartition output, boolean includesUnlisted) {
     /** Gives a committed orphan in {@code range} or, if {@code awaitsMarkers}, one that will get no marker. */
     CompletableFuture<Optional<Trace>> findOrphan(OffsetRange range, boolean awaitsMarkers) {
         TaskHistory history = scope.history();
+        long commitOffset = scope.commitOffset();
         List<Long> producerIds = scope.listProducerIds(history.changelog);
         Map<TransactionId, LoggedTransaction> logged = new HashMap<>();
         Map<Long, BatchHeader> candidatesByProducerId = new LinkedHashMap<>();
         List<Trace> orphans = new ArrayList<>();
         return history.readTransactions(commitOffset)
                 .thenAccept(tail -> tail.forEach(transaction -> logged.put(transaction.id, transaction)))
-                .thenCompose(done -> scanTransactions(history.reader, output, range, trace -> {
+                .thenCompose(done -> named.scanTransactions(output, range, includesUnlisted, trace -> {
                     BatchHeader first = trace.batches().get(0);
                     if ((trace.isCommitted()
                                     || (awaitsMarkers
@@ -60,7 +63,7 @@ record OrphanResultSearch(OrphanScope scope, long commitOffset, TopicPartition o
     private boolean explainsTrace(@Nullable LoggedTransaction transaction, Trace trace) {
         BatchHeader marker = trace.marker();
         return transaction != null
-                && (transaction.getFirstOffset() <= commitOffset
+                && (transaction.getFirstOffset() <= scope.commitOffset()
                         || (transaction.getLastIndex() != null
                                 && (marker == null || marker.producerEpoch() != transaction.id.producerEpoch())));
     }
@@ -78,9 +81,13 @@ record OrphanResultSearch(OrphanScope scope, long commitOffset, TopicPartition o
                                 }));
     }
 
-    /** Passes each transaction with batches in {@code range} to {@code consumer} at its marker, or else at the end. */
+    /** Passes each transaction with batches in {@code range} to {@code consumer} at its marker, or else at the end. {@code listener} gets each batch first. */
     static CompletableFuture<Void> scanTransactions(
-            EvidenceReader reader, TopicPartition partition, OffsetRange range, Consumer<Trace> consumer) {
+            EvidenceReader reader,
+            TopicPartition partition,
+            OffsetRange range,
+            BiConsumer<BatchPage, BatchHeader> listener,
+            Consumer<Trace> consumer) {
         Map<Long, List<BatchHeader>> undecided = new LinkedHashMap<>();
         return reader.scanPages(partition, range.start() < range.end() ? range.start() : -1, (offset, page) -> {
                     for (BatchHeader batch : page.batches()) {
@@ -93,6 +100,7 @@ record OrphanResultSearch(OrphanScope scope, long commitOffset, TopicPartition o
                                     .values()
                                     .forEach(batches -> consumer.accept(new Trace(batches, batch, -1)));
                         } else if (batch.kind() == BatchHeader.Kind.TRANSACTIONAL && batch.baseOffset() < range.end()) {
+                            listener.accept(page, batch);
                             undecided
                                     .computeIfAbsent(batch.producerId(), id -> new ArrayList<>())
                                     .add(batch);

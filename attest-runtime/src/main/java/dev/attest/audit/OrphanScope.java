@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the searches for the results of a task's lost commits share.
  *
+ * @param commitOffset that of the last commit, or 0
+ * @param inputs null unless results name their input records
  * @param isAudited whether an owner has checked the changelog in its present {@code leaderEpoch}
  */
 public record OrphanScope(
@@ -18,6 +20,8 @@ public record OrphanScope(
         ControlView control,
         LogDescription description,
         PartitionMonitor monitor,
+        long commitOffset,
+        NamedResultSearch.@Nullable Inputs inputs,
         int leaderEpoch,
         boolean isAudited) {
 
@@ -27,19 +31,23 @@ public record OrphanScope(
             @Nullable CommitPoint last,
             ControlView control,
             LogDescription description,
-            PartitionMonitor monitor) {
+            PartitionMonitor monitor,
+            NamedResultSearch.@Nullable Inputs inputs) {
+        long commitOffset = last == null ? 0 : last.offset();
         long nowMs = history.reader.getNowMs();
         return history.reader
                 .sendRequest(
                         "find the leader epoch of " + history.changelog,
                         log -> monitor.findLeaderEpoch(history.changelog, nowMs))
                 .thenCombine(
-                        history.listAuditedEpochs(last == null ? 0 : last.offset()),
+                        history.listAuditedEpochs(commitOffset),
                         (epoch, stated) -> new OrphanScope(
                                 history,
                                 control,
                                 description,
                                 monitor,
+                                commitOffset,
+                                inputs,
                                 epoch,
                                 stated.stream().anyMatch(epochs -> epochs.changelogEpoch() == epoch)));
     }

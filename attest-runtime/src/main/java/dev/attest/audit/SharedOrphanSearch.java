@@ -66,7 +66,7 @@ final class SharedOrphanSearch {
 
     /** Gives the partition and the offset of an orphan in {@code topics}. */
     static CompletableFuture<Optional<Map.Entry<TopicPartition, Long>>> findOrphan(
-            OrphanScope scope, List<String> topics) {
+            OrphanScope scope, NamedResultSearch named, List<String> topics) {
         SharedOrphanSearch search = new SharedOrphanSearch(scope);
         List<TopicPartition> outputs = topics.stream()
                 .flatMap(topic -> PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
@@ -79,7 +79,8 @@ final class SharedOrphanSearch {
                         ? completedFuture(null)
                         : search.readEach(outputs, output -> search.selectRange(output, checkpoint)))
                 .thenCompose(done -> search.readReceipts())
-                .thenCompose(done -> search.readEach(List.copyOf(search.ranges.keySet()), search::readOutput))
+                .thenCompose(done -> search.readEach(
+                        List.copyOf(search.ranges.keySet()), output -> search.readOutput(named, output)))
                 .thenCompose(done -> search.removeForeignProducers())
                 .thenCompose(done -> search.readEach(search.changelogs, search::countIndexedRecords))
                 .thenApply(done -> search.candidates.entrySet().stream()
@@ -134,9 +135,9 @@ final class SharedOrphanSearch {
                         .forEach(id -> receiptEpochs.merge(id.producerId(), id.producerEpoch(), Math::max)));
     }
 
-    private CompletableFuture<Void> readOutput(TopicPartition output) {
-        return OrphanResultSearch.scanTransactions(
-                reader, output, Objects.requireNonNull(ranges.get(output)), trace -> {
+    private CompletableFuture<Void> readOutput(NamedResultSearch named, TopicPartition output) {
+        return named.scanTransactions(
+                output, Objects.requireNonNull(ranges.get(output)), !unboundedOutputs.contains(output), trace -> {
                     BatchHeader last = trace.batches().get(trace.batches().size() - 1);
                     // Without an anchor, the range can have results from before a reset.
                     if (trace.isCommitted()

@@ -140,7 +140,8 @@ public final class TaskAudit {
      *
      * @param claimMs when the acquisition began
      */
-    public CompletableFuture<Void> startAcquisition(TaskHistory history, @Nullable CommitPoint last, long claimMs) {
+    public CompletableFuture<Void> startAcquisition(
+            TaskHistory history, @Nullable CommitPoint last, NamedResultSearch.@Nullable Inputs inputs, long claimMs) {
         lastCommit = last;
         long commitOffset = last == null ? 0 : last.offset();
         var stated = history.listAuditedEpochs(commitOffset);
@@ -162,7 +163,8 @@ public final class TaskAudit {
                                 .thenCompose(done -> outputs.auditPartitions(history, scheduling.getNowMs()))
                                 .thenAccept(unaudited -> {})
                         : completedFuture(null));
-        return OrphanScope.fetchScope(history, last, context.control(), context.description(), context.monitor())
+        return OrphanScope.fetchScope(
+                        history, last, context.control(), context.description(), context.monitor(), inputs)
                 .thenAcceptBoth(tail, (scope, transactions) -> {
                     orphanScope = scope;
                     changelogEpoch = scope.leaderEpoch();

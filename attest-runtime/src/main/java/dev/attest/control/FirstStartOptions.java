@@ -13,4 +13,9 @@ public record FirstStartOptions(
         Set<String> sharingApplicationIds, @Nullable ResultFormat resultFormat) {
     public static final String ANY_APPLICATION = "*";
     public static final FirstStartOptions DEFAULT = new FirstStartOptions(Set.of(), null);
+
+    /** Returns null if another application may write results of the same input. Before a held input starts, it always may. */
+    public @Nullable ResultFormat findExclusiveFormat(boolean hasHeldInput) {
+        return sharingApplicationIds.isEmpty() || hasHeldInput ? resultFormat : null;
+    }
 }

@@ -3,7 +3,7 @@ package dev.attest.control;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Results that name their input record. With it, a first start refuses to write results that the output already has. */
+/** Results that name their input record. With it, neither a first start nor a task with lost commits writes results that the output already has. */
 public interface ResultFormat {
     /** A position in an input topic. */
     record Origin(int partition, long offset) {}

@@ -4,6 +4,7 @@ import dev.attest.audit.ConfirmedPositionCheck;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.LostCommitCheck;
+import dev.attest.audit.NamedResultSearch;
 import dev.attest.audit.OutputTopics;
 import dev.attest.audit.PartitionMonitor;
 import dev.attest.audit.TaskAudit;
@@ -15,6 +16,7 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.OutputOffsets;
+import dev.attest.control.ResultFormat;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.WriteReceipt;
@@ -57,6 +59,7 @@ public final class EvidenceVerification {
     private final UUID changelogId;
     private final EvidenceReader reader;
     private final PartitionMonitor partitionMonitor;
+    private final @Nullable ResultFormat resultFormat;
     private final long auditIntervalMs;
     private final long claimMs;
     private final Map<String, Request<Long>> outputEndRequests = new TreeMap<>();
@@ -80,7 +83,9 @@ public final class EvidenceVerification {
             LogMonitor monitor,
             OwnershipContext ownership,
             PartitionMonitor partitionMonitor,
+            @Nullable ResultFormat resultFormat,
             long auditIntervalMs) {
+        this.resultFormat = resultFormat;
         this.partitionMonitor = partitionMonitor;
         this.auditIntervalMs = auditIntervalMs;
         this.follower = follower;
@@ -169,7 +174,19 @@ public final class EvidenceVerification {
             checks = new Checks(
                     audit,
                     TearCheck.findTear(history, last == null ? 0 : last.offset(), outputs),
-                    audit.startAcquisition(history, last, claimMs));
+                    audit.startAcquisition(
+                            history,
+                            last,
+                            resultFormat == null
+                                    ? null
+                                    : NamedResultSearch.Inputs.create(
+                                            resultFormat,
+                                            program.getTopics().inputs(),
+                                            last == null
+                                                    ? InputProgress.INITIAL
+                                                    : last.header().progress(),
+                                            program.hasHeldInput()),
+                            claimMs));
         }
         return checks;
     }

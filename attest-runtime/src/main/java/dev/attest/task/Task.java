@@ -346,6 +346,7 @@ public final class Task {
                                         context.monitor(),
                                         context.ownership(),
                                         context.partitionMonitor(),
+                                        context.resultFormat(),
                                         TaskAudit.computeIntervalMs(context.settings())),
                                 host.createId(),
                                 context.settings().progressTimeoutMs()),

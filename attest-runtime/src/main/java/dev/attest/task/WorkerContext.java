@@ -3,6 +3,7 @@ package dev.attest.task;
 import dev.attest.audit.PartitionMonitor;
 import dev.attest.audit.TruncationAudit;
 import dev.attest.control.LogMonitor;
+import dev.attest.control.ResultFormat;
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.program.Program;
@@ -12,6 +13,7 @@ import dev.attest.runtime.WorkerSettings;
 import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectory;
 import dev.attest.transfer.TransferService;
+import org.jspecify.annotations.Nullable;
 
 /** What all tasks of a worker share. Thread-safe. */
 public record WorkerContext(
@@ -29,4 +31,5 @@ public record WorkerContext(
         SharedQueries queries,
         PartitionMonitor partitionMonitor,
         TruncationAudit truncationAudit,
-        SnapshotService snapshots) {}
+        SnapshotService snapshots,
+        @Nullable ResultFormat resultFormat) {}

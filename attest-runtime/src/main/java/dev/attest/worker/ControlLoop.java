@@ -147,7 +147,8 @@ final class ControlLoop extends Loop {
                 new SharedQueries(log, program.getTopics(), monitor, environment.clock(), settings),
                 partitionMonitor,
                 new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()),
-                environment.snapshots());
+                environment.snapshots(),
+                environment.firstStart().findExclusiveFormat(program.hasHeldInput()));
         taskLoops = Stream.generate(
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())

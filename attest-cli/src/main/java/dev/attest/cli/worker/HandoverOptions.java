@@ -6,7 +6,9 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.importer.GroupStart;
 import dev.attest.cli.importer.RetiredInputMonitor;
+import dev.attest.control.PatternResultFormat;
 import dev.attest.control.ResultFormat;
+import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +74,10 @@ final class HandoverOptions {
                         job.window,
                         job.partitioner,
                         groupStart != null || awaitsCutover),
-                groupStart == null || awaitsCutover
-                        ? new PaymentResultFormat()
-                        : new PaymentResultFormat(groupStart.fetchStartOffsets()));
+                new PatternResultFormat(
+                        PaymentResults.RESULT_PATTERN,
+                        PaymentResults::parsePaymentId,
+                        groupStart == null || awaitsCutover ? null : groupStart.fetchStartOffsets()));
         if (groupStart != null) {
             groupStart.startThread(/* startsTasks= */ !awaitsCutover, isOldSystemStopped, job.outputTopic, worker);
         }

@@ -25,6 +25,7 @@ import dev.attest.worker.WorkerStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -273,7 +274,7 @@ final class WorkerProcess {
                         observer,
                         responseFilter.decorateNetwork(peers),
                         transferSettings,
-                        FirstStartOptions.DEFAULT,
+                        new FirstStartOptions(Set.of(), environment.workload().getResultFormat()),
                         createSnapshotService()));
         worker = started;
         // The supervisor replaces a worker that asks for it.

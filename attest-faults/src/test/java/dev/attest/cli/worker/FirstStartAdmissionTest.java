@@ -10,12 +10,14 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.Definition;
 import dev.attest.control.FirstStartOptions;
 import dev.attest.control.LogMonitor;
+import dev.attest.control.PatternResultFormat;
 import dev.attest.control.RegistrationContext;
 import dev.attest.control.ResultFormat;
 import dev.attest.control.WorkerId;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.program.Program;
 import dev.attest.runtime.Loop;
@@ -41,7 +43,8 @@ class FirstStartAdmissionTest {
 
     private Scheduler scheduler;
     private SimulatedCluster cluster;
-    private ResultFormat resultFormat = new PaymentResultFormat();
+    private ResultFormat resultFormat =
+            new PatternResultFormat(PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, null);
     private boolean isHeld;
 
     FirstStartAdmissionTest() {
@@ -177,20 +180,23 @@ class FirstStartAdmissionTest {
     @Test
     void takeoverIsRefusedOnlyAfterACommittedResultAtItsStartOffset() {
         isHeld = true;
-        resultFormat = new PaymentResultFormat(partition -> 0);
+        resultFormat =
+                new PatternResultFormat(PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, partition -> 0);
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");
         appendResult("p-1").commit();
         assertRefused(host, "is already the result of offset 0 of input-39");
 
-        resultFormat = new PaymentResultFormat(partition -> 1);
+        resultFormat =
+                new PatternResultFormat(PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, partition -> 1);
         assertAdmitted(new Host("app", "input", "output"));
     }
 
     @Test
     void takeoverAcceptsTheResultsOfASystemWithoutTransactions() {
         isHeld = true;
-        resultFormat = new PaymentResultFormat(partition -> 0);
+        resultFormat =
+                new PatternResultFormat(PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, partition -> 0);
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");
         cluster.append(createResult("p-1"));

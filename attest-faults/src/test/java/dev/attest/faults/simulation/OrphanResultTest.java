@@ -7,15 +7,18 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power loss removes a session from the changelog, the control topic, the group and the coordinator, but not its results. */
@@ -26,14 +29,27 @@ class OrphanResultTest extends LoadedFleetTestBase {
     /** 2 partitions are exclusive. Of 40 shared ones, a task tracks only some. */
     private int outputPartitionCount;
 
+    /** If true, only the results themselves show whose they are. */
+    private boolean areIdsHidden;
+
+    @Override
+    Workload createWorkload(int taskCount) {
+        PaymentsWorkload workload = new PaymentsWorkload(scheduler, taskCount);
+        return areIdsHidden ? workload.enableResultFormat() : workload;
+    }
+
     @Override
     void prepareEnvironment() {
+        if (areIdsHidden) {
+            environment.cluster().hideOtherTransactionalIds();
+        }
         environment.cluster().createTopic(getOutputTopic(), outputPartitionCount, 1 << 20);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 40})
-    void sharedResultsOfAForgottenSessionHaltUntilTheirRepeatIsAccepted(int partitionCount) {
+    @CsvSource({"3, false", "40, false", "3, true", "40, true"})
+    void sharedResultsOfAForgottenSessionHaltUntilTheirRepeatIsAccepted(int partitionCount, boolean hidesIds) {
+        areIdsHidden = hidesIds;
         startAndStopWorker(partitionCount);
         assertLossRepeatsNoResult();
 
@@ -44,8 +60,10 @@ class OrphanResultTest extends LoadedFleetTestBase {
         assertThat(countResults()).isEqualTo(resultCount + 1);
     }
 
-    @Test
-    void exclusiveResultsOfAForgottenSessionAreReplayedWithoutARepeat() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void exclusiveResultsOfAForgottenSessionAreReplayedWithoutARepeat(boolean hidesIds) {
+        areIdsHidden = hidesIds;
         startAndStopWorker(TASKS.size());
         assertLossRepeatsNoResult();
 
@@ -57,8 +75,9 @@ class OrphanResultTest extends LoadedFleetTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void lossJustAfterAResumeHaltsAgain(int partitionCount) {
+    @CsvSource({"2, false", "3, false", "2, true", "3, true"})
+    void lossJustAfterAResumeHaltsAgain(int partitionCount, boolean hidesIds) {
+        areIdsHidden = hidesIds;
         startAndStopWorker(partitionCount);
         assertLossRepeatsNoResult();
         resumeTask(RecoveryTestBase.REPEAT);
@@ -67,8 +86,9 @@ class OrphanResultTest extends LoadedFleetTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void resultsShowTheLossOfAllButTheIdentityRecord(int partitionCount) {
+    @CsvSource({"2, false", "3, false", "2, true", "3, true"})
+    void resultsShowTheLossOfAllButTheIdentityRecord(int partitionCount, boolean hidesIds) {
+        areIdsHidden = hidesIds;
         startAndStopWorker(partitionCount);
         int resultCount = countResults();
         long identityOffset = getControl().readCommitted(0).stream()
@@ -87,12 +107,20 @@ class OrphanResultTest extends LoadedFleetTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 40})
-    void electionsWithAnotherSystemsTransactionsHaltNothing(int partitionCount) {
+    @CsvSource({"2, false", "3, false", "40, false", "2, true", "3, true"})
+    void electionsWithAnotherSystemsTransactionsHaltNothing(int partitionCount, boolean hidesIds) {
+        areIdsHidden = hidesIds;
         startAndStopWorker(partitionCount);
         int resultCount = countResults();
         SimulatedTransaction foreign = environment.cluster().beginTransaction();
-        foreign.append(new ProducerRecord<>(getOutputTopic(), 0, null, new byte[1]));
+        // It is the result of the same position in another input.
+        long inputEnd = environment
+                .getPartition(environment.listExternalInputs().get(0), 0)
+                .getOffsets()
+                .end();
+        String value =
+                "{\"status\":\"rejected\",\"reason\":\"key is null\",\"partition\":0,\"offset\":" + inputEnd + "}";
+        foreign.append(new ProducerRecord<>(getOutputTopic(), 0, null, value.getBytes(StandardCharsets.UTF_8)));
         foreign.commit();
 
         TASKS.forEach(task -> getChangelog(task).electLeader());

@@ -75,6 +75,7 @@ public final class SimulatedCluster {
     private final Map<String, SimulatedOffsetLog> namedOffsetLogs = new HashMap<>();
     private final Set<String> namedStateFlags = new HashSet<>();
     private final Map<UUID, @Nullable String> applicationIdsBySession = new HashMap<>();
+    private boolean hidesOtherIds;
     private boolean isStateFlagSet;
     private final Set<@Nullable String> writtenStateFlags = new HashSet<>();
     private @Nullable Route stateFlagRoute;
@@ -345,9 +346,15 @@ public final class SimulatedCluster {
                 .filter(sessionId -> Objects.equals(applicationIdsBySession.get(sessionId), applicationId));
     }
 
+    /** Makes {@link #isForgottenProducer} give false from now on, as ACLs that permit only the application's own IDs do. */
+    public void hideOtherTransactionalIds() {
+        hidesOtherIds = true;
+    }
+
     /** The ID of a producer from {@link #beginTransaction} is never forgotten. */
     boolean isForgottenProducer(long producerId) {
-        return !foreignProducerIds.contains(producerId)
+        return !hidesOtherIds
+                && !foreignProducerIds.contains(producerId)
                 && (forgottenProducerIds.contains(producerId)
                         || transactionalIds.values().stream().noneMatch(id -> id.getKafkaProducerId() == producerId));
     }

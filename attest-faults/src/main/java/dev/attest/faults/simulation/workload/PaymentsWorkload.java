@@ -3,9 +3,12 @@ package dev.attest.faults.simulation.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.Partitioner;
+import dev.attest.control.PatternResultFormat;
+import dev.attest.control.ResultFormat;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.ProducerRecords;
 import dev.attest.payments.ImportBatch;
+import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
@@ -23,6 +26,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** The payments job under retries, late, future and missing timestamps, overflows and malformed values. */
 public final class PaymentsWorkload implements Workload {
@@ -48,6 +52,7 @@ public final class PaymentsWorkload implements Workload {
     private final Map<Integer, List<Payment>> paymentsByPartition = new HashMap<>();
     private final Set<String> generatedIds = new HashSet<>();
     private final Map<Integer, List<String>> importedMerchants = new HashMap<>();
+    private @Nullable ResultFormat resultFormat;
     private int idCount;
     private double implausibleTimestampChance = 0.005;
     private int outputPartitionCount;
@@ -77,6 +82,18 @@ public final class PaymentsWorkload implements Workload {
     public PaymentsWorkload omitImplausibleTimestamps() {
         implausibleTimestampChance = 0;
         return this;
+    }
+
+    /** Gives the workers the format of {@code attest payments}. Without it, they stand for a library job. */
+    public PaymentsWorkload enableResultFormat() {
+        resultFormat = new PatternResultFormat(
+                PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, /* startOffsets= */ null);
+        return this;
+    }
+
+    @Override
+    public @Nullable ResultFormat getResultFormat() {
+        return resultFormat;
     }
 
     /** Gives the workers that start from now on {@code factor} times the model's window. */

@@ -1,11 +1,13 @@
 package dev.attest.faults.simulation.workload;
 
+import dev.attest.control.ResultFormat;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** An application, a generator of its input, and a model of it that shares no code with it. */
 public interface Workload {
@@ -48,5 +50,10 @@ public interface Workload {
     /** Returns whether the results that depend on the input of several tasks are complete. Throws {@link AssertionError} for a wrong one. */
     default boolean checkResults() {
         return true;
+    }
+
+    /** Returns null unless the workers know which input record a result names. */
+    default @Nullable ResultFormat getResultFormat() {
+        return null;
     }
 }

@@ -1,31 +1,26 @@
-package dev.attest.cli.worker;
+package dev.attest.control;
 
-import dev.attest.control.ResultFormat;
-import dev.attest.payments.PaymentResults;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The results of the payments job. */
-final class PaymentResultFormat implements ResultFormat {
-    private final @Nullable IntToLongFunction startOffsets;
-
-    /** For an application that starts at the oldest payment. */
-    PaymentResultFormat() {
-        startOffsets = null;
-    }
-
-    /**
-     * For a takeover at {@code startOffsets}, by partition. The old system's results are those of earlier payments, and those outside
-     * transactions.
-     */
-    PaymentResultFormat(IntToLongFunction startOffsets) {
-        this.startOffsets = startOffsets;
-    }
-
+/**
+ * Results that have their input's key, and a value that matches {@code pattern}.
+ *
+ * @param pattern has the groups {@code partition} and {@code offset}, and the optional group {@code id}
+ * @param idParser gives that ID of an input's value, or null
+ * @param startOffsets those of a takeover by partition, or null. The old system's results are those of earlier records, and those
+ *     outside transactions
+ */
+public record PatternResultFormat(
+        Pattern pattern,
+        Function<byte[], @Nullable String> idParser,
+        @Nullable IntToLongFunction startOffsets) implements ResultFormat {
     @Override
     public @Nullable Origin findOrigin(ConsumerRecord<byte[], byte[]> result, boolean isTransactional) {
         Matcher fields = matchResult(result);
@@ -39,24 +34,24 @@ final class PaymentResultFormat implements ResultFormat {
                 : null;
     }
 
-    /** A rejection has no payment ID, so its timestamp is compared instead. */
+    /** For a result without an ID, the timestamp is compared instead. */
     @Override
     public boolean isResultOf(ConsumerRecord<byte[], byte[]> result, ConsumerRecord<byte[], byte[]> input) {
         Matcher fields = matchResult(result);
         if (fields == null || !Arrays.equals(result.key(), input.key())) {
             return false;
         }
-        String paymentId = fields.group("id");
-        return paymentId == null
+        String id = fields.group("id");
+        return id == null
                 ? result.timestamp() == input.timestamp()
-                : input.value() != null && paymentId.equals(PaymentResults.parsePaymentId(input.value()));
+                : input.value() != null && id.equals(idParser.apply(input.value()));
     }
 
-    private static @Nullable Matcher matchResult(ConsumerRecord<byte[], byte[]> result) {
+    private @Nullable Matcher matchResult(ConsumerRecord<byte[], byte[]> result) {
         if (result.value() == null) {
             return null;
         }
-        Matcher fields = PaymentResults.RESULT_PATTERN.matcher(new String(result.value(), StandardCharsets.UTF_8));
+        Matcher fields = pattern.matcher(new String(result.value(), StandardCharsets.UTF_8));
         return fields.matches() ? fields : null;
     }
 }
