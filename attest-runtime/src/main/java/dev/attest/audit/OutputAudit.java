@@ -91,7 +91,7 @@ public final class OutputAudit {
                 .sendRequest("find the end of " + output, log -> monitor.fetchState(output, Long.MAX_VALUE))
                 .thenAccept(state -> getPartition(output)
                         .setAnchor(new Anchor(
-                                state.leaderEpoch(), state.highWatermark(), history.endOffset, state.highWatermark())));
+                                state.leaderEpoch(), state.highWatermark(), history.endOffset, state.highWatermark(), /* writeEpoch= */ 0)));
     }
 
     /**

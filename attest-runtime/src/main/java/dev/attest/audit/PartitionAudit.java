@@ -140,10 +140,15 @@ final class PartitionAudit {
                                 start, write.changelogEnd(), write.endOffset(), epochEnd, isAudited)));
             }
         }
+        CompletableFuture<Boolean> lacksWriteEpoch = anchor.writeEpoch() == 0 || anchor.leaderEpoch() == state.leaderEpoch()
+                ? completedFuture(false)
+                : round.history().reader.sendRequest("find the leader epochs of " + partition,
+                        log -> round.monitor().findElections(partition, anchor.leaderEpoch(), state.timeMs()))
+                    .thenApply(changes -> changes.floorEpoch() < anchor.writeEpoch());
         return CompletableFuture.allOf(spans.toArray(CompletableFuture<?>[]::new))
-                .thenApply(done -> spans.stream()
+                .thenCombine(lacksWriteEpoch, (done, isStaleReplica) -> spans.stream()
                         .map(CompletableFuture::join)
-                        .filter(span -> !span.isAudited() || span.epochEnd() < span.endOffset())
+                        .filter(span -> !span.isAudited() || span.epochEnd() < span.endOffset() || isStaleReplica)
                         .toList());
     }
 
@@ -164,8 +169,7 @@ final class PartitionAudit {
         anchor = new Anchor(
                 state.leaderEpoch(),
                 writes.isEmpty() ? Math.min(anchor.endOffset(), markerEnd) : markerEnd,
-                changelogEnd,
-                state.highWatermark());
+                changelogEnd, state.highWatermark(), writes.stream().mapToInt(Write::leaderEpoch).reduce(anchor.writeEpoch(), Math::max));
         unaudited.removeIf(write -> write.changelogEnd() <= changelogEnd);
         return true;
     }

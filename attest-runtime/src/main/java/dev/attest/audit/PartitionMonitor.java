@@ -94,7 +94,7 @@ public final class PartitionMonitor {
                 () -> lookUpEach(
                         range,
                         partition -> fetchState(partition, minRequestMs)
-                                .thenApply(state -> new Anchor(state.leaderEpoch(), 0, 0, state.highWatermark()))));
+                                .thenApply(state -> new Anchor(state.leaderEpoch(), 0, 0, state.highWatermark(), 0))));
     }
 
     private static <T> CompletableFuture<Map<Integer, T>> lookUpEach(
@@ -114,7 +114,7 @@ public final class PartitionMonitor {
                         changes -> changes.offsets().stream().min(Long::compare).orElse(Long.MAX_VALUE));
     }
 
-    private CompletableFuture<LeaderChanges> findElections(
+    CompletableFuture<LeaderChanges> findElections(
             TopicPartition partition, int sinceEpoch, long minRequestMs) {
         return shareRequest(
                 elections,

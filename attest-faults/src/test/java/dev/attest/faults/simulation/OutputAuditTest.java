@@ -109,8 +109,25 @@ class OutputAuditTest extends LoadedFleetTestBase {
         assertHaltsName(lostInputs);
     }
 
-    @Test
-    void writeAfterARefilledTailStartsTheAuditAtOnce() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staleReplicaWithALongerTailHaltsTheTask(boolean isOwnerDown) {
+        startIdleWorker();
+        int staleEpoch = getOutput().getLeaderEpoch();
+        long lossOffset = getOutput().getOffsets().end();
+        getOutput().electLeader();
+        produceFor(5_000);
+        runFor(ROUND_DURATION_MS);
+        Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
+        setWorkerEnabled(!isOwnerDown);
+        getOutput().electStaleReplica(staleEpoch, lossOffset, /* recordCount= */ 100);
+        setWorkerEnabled(true);
+        runFor(ROUND_DURATION_MS);
+
+        assertHaltsName(lostInputs);
+    }
+
+    @Test void writeAfterARefilledTailStartsTheAuditAtOnce() {
         startIdleWorker();
         long lossOffset = getOutput().getOffsets().end();
         produceFor(5_000);

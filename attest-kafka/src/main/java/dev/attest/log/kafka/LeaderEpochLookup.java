@@ -40,15 +40,16 @@ enum LeaderEpochLookup implements RequestType<LeaderEpochLookup.Query, EpochEndO
         return findEpochEnd(loop, new Query(partition, CURRENT_EPOCH))
                 .thenCompose(current -> collectEpochEnds(
                                 loop, new Query(partition, current.leaderEpoch() - 1), sinceEpoch, minOffset, offsets)
-                        .thenApply(unused -> new LeaderChanges(
+                        .thenApply(lowestEpoch -> new LeaderChanges(
                                 current.leaderEpoch(),
-                                offsets.stream().distinct().sorted().toList())));
+                                offsets.stream().distinct().sorted().toList(), Math.min(sinceEpoch, lowestEpoch))));
     }
 
-    private static CompletableFuture<Void> collectEpochEnds(
+    /** Gives the lowest epoch that it has found. */
+private static CompletableFuture<Integer> collectEpochEnds(
             RequestLoop loop, Query query, int sinceEpoch, long minOffset, List<Long> offsets) {
         if (query.epoch() < sinceEpoch || (!offsets.isEmpty() && offsets.get(offsets.size() - 1) <= minOffset)) {
-            return CompletableFuture.completedFuture(null);
+            return CompletableFuture.completedFuture(query.epoch() + 1);
         }
         return findEpochEnd(loop, query).thenCompose(end -> {
             offsets.add(end.endOffset());

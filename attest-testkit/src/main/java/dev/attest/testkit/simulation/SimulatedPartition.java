@@ -210,6 +210,16 @@ public final class SimulatedPartition {
         electLeader();
     }
 
+    /** Elects the leader of {@code staleEpoch} again, whose log has {@code recordCount} other records from {@code offset} on. */
+    public void electStaleReplica(int staleEpoch, long offset, int recordCount) {
+        truncateTo(offset);
+        epochStartOffsets.tailMap(staleEpoch, /* inclusive= */ false).clear();
+        for (int index = 0; index < recordCount; index++) {
+            append(new ProducerRecord<>(name.topic(), name.partition(), null, new byte[1]), null);
+        }
+        electLeader();
+    }
+
     /**
      * Like {@link #truncateTo}, but records that lose their marker keep its decision and are described as not
      * transactional, as in a copy that a {@code read_committed} reader has made up to {@code offset}.
@@ -469,8 +479,7 @@ public final class SimulatedPartition {
         return new LeaderChanges(
                 leaderEpoch,
                 epochStartOffsets.tailMap(sinceEpoch, /* inclusive= */ false).values().stream()
-                        .map(offset -> Math.max(offset, startOffset))
-                        .toList());
+                        .map(offset -> Math.max(offset, startOffset)) .toList(), Objects.requireNonNullElse(epochStartOffsets.floorKey(sinceEpoch), 0));
     }
 
     public int getLeaderEpoch() {
