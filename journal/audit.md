@@ -12,7 +12,16 @@
 | A header that points to the last checkpoint | Not built. A lost tail or an operator's commit breaks it. A hash of the audited epochs lets an acquisition skip the search instead |
 | An anchor for every partition that a task can write | Built, and removed. 2,048 tasks and a stage of 2,048 partitions in one process filled a heap of 5 GB. Tasks now track what they write, and share one lookup for each topic |
 
-**Cost.** An acquisition without an election adds leader epoch lookups beside the tear check's fetch, and no longer reads other producers' output. A round takes four lookups for each tracked partition, and one append if anything changed. None of this has been timed on real brokers.
+**Cost.** An acquisition without an election adds leader epoch lookups beside the tear check's fetch, and no longer reads other producers' output. A round takes four lookups for each tracked partition, and one append if anything changed.
+
+| Verification in a failover of 13 tasks | 0.3.0 | With the audit |
+| --- | --- | --- |
+| Simulated time, mean and maximum of 156 acquisitions | 4.0 and 14 ms | 2.8 and 6 ms |
+| One real broker, median of 11 alternating runs | 42 ms (36 to 127) | 58 ms (31 to 117) |
+
+The audit adds no round trip. The real runs shared four cores with the broker on a saturated machine. Steps that did not change differed as much, such as the barrier's append with 16 and 31 ms, so they bound its CPU time only loosely. After 1 GB of foreign output, the first result followed a kill by 0.55 s instead of 2.5 to 3.5 s.
+
+**Size.** The package has about 4,100 lines, against 1,889 that it replaced, and so misses the goal of less code. Moving the chain's checks onto the shared reader saved 30.
 
 ## Wrong guesses
 
@@ -22,6 +31,8 @@
 - *Tasks share a lookup if they ask for the same start time.* That time could be in the future, so each task sent its own: 8 million pending calls.
 - *An abort marker contradicts a commit.* After a tear it can be the second marker, and a truncation can end between the two. A random event-time job halted on an intact log (seed 1550).
 - *The end of a gap locates it.* A stage was truncated between two reads of one search, so the gap ended above cached batches, and deleted results counted as lost.
+- *An epoch that ends above the anchor has its results.* A forced election can pick a replica with a longer tail of an earlier epoch. An anchor now also has the epoch of its results, and a leader that lacks it is searched.
+- *Another task's write receipt shows that this task's was stored.* A delayed request can replace it, and the control topic can lack the list of the task's own sessions. Each narrower exemption left such a case, so there is none: the changelogs are read, once for each 2^18 candidates.
 - *The batch at the last stable offset is the hanging transaction's.* Kafka keeps a transaction open after retention has deleted its records. The search now starts from `DescribeProducers`.
 - *The audit stops truncation under frequent restarts.* `TruncationDelayTest` failed for 2 of 12 scheduler seeds. Its workload had implausible timestamps, whose IDs get the brokers' clock and so pinned the rebuild start.
 
@@ -46,7 +57,7 @@ A power loss can remove a session from the changelog, the control topic, the con
 | An aborted record in each output that names the session | Not built. It survives whenever the results do, but `read_uncommitted` readers, Kafka's default, would get it, and a failover would take one more transaction |
 | Bound the search by timestamps | Not built. Safety would rest on clocks |
 
-**Cost.** In a shared output, that acquisition reads what all tasks have written since its anchor: about 12 million records for 30 s at 400,000 events/s. Exclusive outputs, the main job's default, cost one partition. If another system's transactional ID has expired after it wrote there, a healthy task halts once.
+**Cost.** In a shared output, that acquisition reads what all tasks have written since its anchor, and their changelogs: about 12 million records for 30 s at 400,000 events/s. Exclusive outputs, the main job's default, cost one partition. If another system's transactional ID has expired after it wrote there, a healthy task halts once.
 
 ### What no evidence decides
 
@@ -56,11 +67,8 @@ Both cases need the loss of commits that no disk has, and of their group offsets
 
 **Another changelog is truncated.** A task was down for longer than the truncation delay, and its changelog has had an election. A shared output has a transaction from that time, and another task has since deleted that part of its changelog. In one history the deleted index counted all its records. In the other, some were those of this task's lost commit. The index was the only attribution. To keep it, one halted task would have to stop every truncation, and a halt would follow each long rebuild during which a broker restarts.
 
-**Model review.** Agreed for library jobs. Not agreed for the payments job, whose result names its input offset: one decoded record
-shows whether it answers input that the task has not committed. That remains a known issue.
+**Model review.** Agreed for library jobs, and not for the payments job, whose result names its input record. `NamedResultSearch` now decodes the transactions that those searches read. A committed result at or beyond the task's position halts it if it matches the input record there, whoever wrote it. That needs no ACL and no other changelog, and it names the one task. It starts only with a final handover, because an old system writes such results until then.
 
 ## Open
 
 - Results that expire before any audit halt the task if an election came between, even a clean one. A stopping worker therefore audits once more.
-- Anchors compare only offsets. An unclean election of a replica whose stale tail is longer than the audited results is not noticed.
-- The search of shared outputs skips a transaction for which another task has a write receipt, unless the control topic lists its session for this task. That bounds its memory. It misses a lost commit if the control topic has lost that listing, and a delayed request has also replaced this task's receipt.

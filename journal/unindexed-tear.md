@@ -12,4 +12,4 @@
 
 **Open.** Nothing attributes the records of a shared partition to tasks, so those are not searched. An older release that acquires the task and commits has already continued after the tear.
 
-`tearAfterWhichAnOlderReleaseCommitsLosesNoResult` shows the second case, with a transaction that stands for that commit.
+Those releases can no longer join, so the changelog lists both cases, and their tests are deleted.

@@ -44,8 +44,8 @@ record AuditCheckpoint(UUID changelogId, long position, AuditedEpochs epochs, in
      * @param endOffset above their records and markers, or 0 if there are none
      * @param changelogEnd above the last transaction that wrote there
      * @param highWatermark at or below the results of each transaction that follows the checkpoint's records
- * @param writeEpoch at or below the leader epoch of the last results. A replica without it can have other records at their offsets
- */
+     * @param writeEpoch at or below the leader epoch of the last results. A replica without it can have other records at their offsets
+     */
     record Anchor(int leaderEpoch, long endOffset, long changelogEnd, long highWatermark, int writeEpoch) {
         static final Anchor NONE = new Anchor(0, 0, 0, -1, 0);
     }

@@ -91,7 +91,11 @@ public final class OutputAudit {
                 .sendRequest("find the end of " + output, log -> monitor.fetchState(output, Long.MAX_VALUE))
                 .thenAccept(state -> getPartition(output)
                         .setAnchor(new Anchor(
-                                state.leaderEpoch(), state.highWatermark(), history.endOffset, state.highWatermark(), /* writeEpoch= */ 0)));
+                                state.leaderEpoch(),
+                                state.highWatermark(),
+                                history.endOffset,
+                                state.highWatermark(),
+                                /* writeEpoch= */ 0)));
     }
 
     /**

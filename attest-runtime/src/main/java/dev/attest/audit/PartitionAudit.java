@@ -140,16 +140,23 @@ final class PartitionAudit {
                                 start, write.changelogEnd(), write.endOffset(), epochEnd, isAudited)));
             }
         }
-        CompletableFuture<Boolean> lacksWriteEpoch = anchor.writeEpoch() == 0 || anchor.leaderEpoch() == state.leaderEpoch()
+        CompletableFuture<Boolean> lacksWriteEpoch = anchor.writeEpoch() == 0
+                        || anchor.leaderEpoch() == state.leaderEpoch()
                 ? completedFuture(false)
-                : round.history().reader.sendRequest("find the leader epochs of " + partition,
-                        log -> round.monitor().findElections(partition, anchor.leaderEpoch(), state.timeMs()))
-                    .thenApply(changes -> changes.floorEpoch() < anchor.writeEpoch());
+                : round.history()
+                        .reader
+                        .sendRequest(
+                                "find the leader epochs of " + partition,
+                                log -> round.monitor().findElections(partition, anchor.leaderEpoch(), state.timeMs()))
+                        .thenApply(changes -> changes.floorEpoch() < anchor.writeEpoch());
         return CompletableFuture.allOf(spans.toArray(CompletableFuture<?>[]::new))
-                .thenCombine(lacksWriteEpoch, (done, isStaleReplica) -> spans.stream()
-                        .map(CompletableFuture::join)
-                        .filter(span -> !span.isAudited() || span.epochEnd() < span.endOffset() || isStaleReplica)
-                        .toList());
+                .thenCombine(
+                        lacksWriteEpoch,
+                        (done, isStaleReplica) -> spans.stream()
+                                .map(CompletableFuture::join)
+                                .filter(span ->
+                                        !span.isAudited() || span.epochEnd() < span.endOffset() || isStaleReplica)
+                                .toList());
     }
 
     private CompletableFuture<Optional<LostResults>> searchLoss(OutputAudit.Round round, List<LossSearch.Span> spans) {
@@ -169,7 +176,9 @@ final class PartitionAudit {
         anchor = new Anchor(
                 state.leaderEpoch(),
                 writes.isEmpty() ? Math.min(anchor.endOffset(), markerEnd) : markerEnd,
-                changelogEnd, state.highWatermark(), writes.stream().mapToInt(Write::leaderEpoch).reduce(anchor.writeEpoch(), Math::max));
+                changelogEnd,
+                state.highWatermark(),
+                writes.stream().mapToInt(Write::leaderEpoch).reduce(anchor.writeEpoch(), Math::max));
         unaudited.removeIf(write -> write.changelogEnd() <= changelogEnd);
         return true;
     }

@@ -114,8 +114,7 @@ public final class PartitionMonitor {
                         changes -> changes.offsets().stream().min(Long::compare).orElse(Long.MAX_VALUE));
     }
 
-    CompletableFuture<LeaderChanges> findElections(
-            TopicPartition partition, int sinceEpoch, long minRequestMs) {
+    CompletableFuture<LeaderChanges> findElections(TopicPartition partition, int sinceEpoch, long minRequestMs) {
         return shareRequest(
                 elections,
                 new Query(partition, sinceEpoch),

@@ -9,6 +9,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
 import dev.attest.log.WriteReceipt;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class SharedOrphanSearch {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
+    private static final int MAX_CANDIDATE_COUNT = 1 << 18;
 
     private record Key(TransactionId transaction, TopicPartition output) {}
 
@@ -49,7 +51,7 @@ final class SharedOrphanSearch {
 
     private final Map<TopicPartition, OffsetRange> ranges = new LinkedHashMap<>();
     private final Set<TopicPartition> unboundedOutputs = new HashSet<>();
-    private final Map<Long, Integer> receiptEpochs = new HashMap<>();
+
     private final Map<Key, Candidate> candidates = new LinkedHashMap<>();
 
     private SharedOrphanSearch(OrphanScope scope) {
@@ -78,16 +80,30 @@ final class SharedOrphanSearch {
                                 && scope.history().findOldCommitOffset().isPresent()
                         ? completedFuture(null)
                         : search.readEach(outputs, output -> search.selectRange(output, checkpoint)))
-                .thenCompose(done -> search.readReceipts())
-                .thenCompose(done -> search.readEach(
-                        List.copyOf(search.ranges.keySet()), output -> search.readOutput(named, output)))
-                .thenCompose(done -> search.removeForeignProducers())
-                .thenCompose(done -> search.readEach(search.changelogs, search::countIndexedRecords))
+                .thenCompose(done -> search.searchOutputs(
+                        named,
+                        outputs.stream().filter(search.ranges::containsKey).iterator()))
                 .thenApply(done -> search.candidates.entrySet().stream()
                         .map(orphan -> Map.entry(
                                 orphan.getKey().output(), orphan.getValue().firstOffset()))
                         // A plan's hash covers the finding.
                         .min(Comparator.comparing(Object::toString)));
+    }
+
+    /** Ends with the first orphans. It counts the candidates whenever there are many, which bounds their memory. */
+    private CompletableFuture<Void> searchOutputs(NamedResultSearch named, Iterator<TopicPartition> outputs) {
+        return reader.repeatWhile(() -> {
+            List<TopicPartition> group = new ArrayList<>();
+            while (outputs.hasNext() && group.size() < MAX_CONCURRENT_READ_COUNT) {
+                group.add(outputs.next());
+            }
+            return readEach(group, output -> readOutput(named, output))
+                    .thenCompose(done -> outputs.hasNext() && candidates.size() < MAX_CANDIDATE_COUNT
+                            ? completedFuture(true)
+                            : removeForeignProducers()
+                                    .thenCompose(filtered -> readEach(changelogs, this::countIndexedRecords))
+                                    .thenApply(counted -> outputs.hasNext() && candidates.isEmpty()));
+        });
     }
 
     private CompletableFuture<Void> readEach(
@@ -121,27 +137,12 @@ final class SharedOrphanSearch {
                                         Math.max(0, Math.min(end, Math.min(anchor.highWatermark(), epochEnd))), end)));
     }
 
-    /**
-     * One request stores all receipts of a transaction. So while any task has one of it or of a successor, this task's own
-     * receipt shows its loss. A delayed request can replace that, so the task's known sessions get no such exemption.
-     */
-    private CompletableFuture<Void> readReceipts() {
-        return reader.sendRequest("read the write receipts", log -> log.fetchPublishedOffsets(changelogs))
-                .thenAccept(offsets -> offsets.values().stream()
-                        .flatMap(offset -> WriteReceipt.decodeOffset(offset).stream())
-                        .flatMap(receipt -> receipt.listAppends().stream())
-                        .map(WriteReceipt.Append::transaction)
-                        .filter(id -> !ownProducerIds.contains(id.producerId()))
-                        .forEach(id -> receiptEpochs.merge(id.producerId(), id.producerEpoch(), Math::max)));
-    }
-
     private CompletableFuture<Void> readOutput(NamedResultSearch named, TopicPartition output) {
         return named.scanTransactions(
                 output, Objects.requireNonNull(ranges.get(output)), !unboundedOutputs.contains(output), trace -> {
                     BatchHeader last = trace.batches().get(trace.batches().size() - 1);
                     // Without an anchor, the range can have results from before a reset.
                     if (trace.isCommitted()
-                            && last.producerEpoch() > receiptEpochs.getOrDefault(last.producerId(), -1)
                             && (!unboundedOutputs.contains(output) || ownProducerIds.contains(last.producerId()))) {
                         candidates.put(
                                 new Key(last.getTransactionId(), output),

@@ -103,7 +103,7 @@ public final class TaskAudit {
         scheduling = changelog.scheduling();
         reader = history.reader;
         sharedTopics = topics.shared().stream()
-                .filter(context.description().topics()::containsKey)
+                .filter(topic -> context.description().topics().containsKey(topic))
                 .toList();
 
         taskCount = Objects.requireNonNull(

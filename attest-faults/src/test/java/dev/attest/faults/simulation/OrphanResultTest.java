@@ -9,14 +9,19 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.log.PublishedOffset;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +136,30 @@ class OrphanResultTest extends LoadedFleetTestBase {
         runWorker();
 
         assertThat(countResults()).isEqualTo(resultCount + 1 + TASKS.size());
+    }
+
+    /** The lost session's receipt survives for task 1, and a delayed request has restored the earlier one of task 0. */
+    @Test
+    void receiptOfAnotherTaskExemptsNoSession() {
+        startAndStopWorker(3);
+        var groupOffsets = environment.cluster().getGroupOffsets();
+        Map<TopicPartition, PublishedOffset> earlierOffsets = new HashMap<>(groupOffsets);
+        earlierOffsets.keySet().removeIf(partition -> partition.partition() != 0);
+        long changelogEnd = getChangelog(0).getOffsets().end();
+        long controlEnd = getControl().getOffsets().end();
+        fleet.machines().get(0).setEnabled(true);
+        runFor(10_000);
+        producer.appendToAll();
+        stopWorkerAfter(5_000);
+        int resultCount = countResults();
+
+        getChangelog(0).truncateTo(changelogEnd);
+        getControl().truncateTo(controlEnd);
+        groupOffsets.putAll(earlierOffsets);
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        runWorker();
+
+        assertThat(countResults()).isEqualTo(resultCount);
     }
 
     private void startAndStopWorker(int partitionCount) {

@@ -127,7 +127,8 @@ class OutputAuditTest extends LoadedFleetTestBase {
         assertHaltsName(lostInputs);
     }
 
-    @Test void writeAfterARefilledTailStartsTheAuditAtOnce() {
+    @Test
+    void writeAfterARefilledTailStartsTheAuditAtOnce() {
         startIdleWorker();
         long lossOffset = getOutput().getOffsets().end();
         produceFor(5_000);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.CompleteTransaction;
@@ -251,35 +250,6 @@ class TornTransactionTest extends LoadedFleetTestBase {
     @ValueSource(booleans = {true, false})
     void tearOfAnOlderReleaseLosesNoResult(boolean isChangelogAborted) {
         assertTearOfAnOlderReleaseIsRepaired(isChangelogAborted);
-    }
-
-    /** Without an output index, nothing attributes the records of a shared partition to tasks. */
-    @Test
-    @KnownBug("input offsets of the results of task")
-    void tearOfAnOlderReleaseInASharedPartitionLosesNoResult() {
-        taskCount = 2;
-        assertTearOfAnOlderReleaseIsRepaired(/* isChangelogAborted= */ false);
-    }
-
-    /** A transaction without state changes stands for the older release's next commit, which no repair precedes. */
-    @Test
-    @KnownBug("input offsets of the results of task")
-    void tearAfterWhichAnOlderReleaseCommitsLosesNoResult() {
-        startWorkers(1, 0, taskCount, 10_000);
-        stopWorkerAtConflict(false, partition -> !isChangelog(partition));
-        var records = environment
-                .getPartition(environment.getTopics().getChangelog(), 0)
-                .readCommitted(0);
-        var outputIndex = records.get(records.size() - 1);
-        assertThat(outputIndex.key()).isNotNull();
-        SimulatedTransaction next = environment.cluster().beginTransaction();
-        next.append(new ProducerRecord<>(outputIndex.topic(), 0, outputIndex.key(), outputIndex.value()));
-        next.commit();
-
-        restartWorker();
-
-        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
-        assertOneResultPerInput();
     }
 
     private void assertTearOfAnOlderReleaseIsRepaired(boolean isChangelogAborted) {

@@ -42,11 +42,12 @@ enum LeaderEpochLookup implements RequestType<LeaderEpochLookup.Query, EpochEndO
                                 loop, new Query(partition, current.leaderEpoch() - 1), sinceEpoch, minOffset, offsets)
                         .thenApply(lowestEpoch -> new LeaderChanges(
                                 current.leaderEpoch(),
-                                offsets.stream().distinct().sorted().toList(), Math.min(sinceEpoch, lowestEpoch))));
+                                offsets.stream().distinct().sorted().toList(),
+                                Math.min(sinceEpoch, lowestEpoch))));
     }
 
     /** Gives the lowest epoch that it has found. */
-private static CompletableFuture<Integer> collectEpochEnds(
+    private static CompletableFuture<Integer> collectEpochEnds(
             RequestLoop loop, Query query, int sinceEpoch, long minOffset, List<Long> offsets) {
         if (query.epoch() < sinceEpoch || (!offsets.isEmpty() && offsets.get(offsets.size() - 1) <= minOffset)) {
             return CompletableFuture.completedFuture(query.epoch() + 1);

@@ -479,7 +479,9 @@ public final class SimulatedPartition {
         return new LeaderChanges(
                 leaderEpoch,
                 epochStartOffsets.tailMap(sinceEpoch, /* inclusive= */ false).values().stream()
-                        .map(offset -> Math.max(offset, startOffset)) .toList(), Objects.requireNonNullElse(epochStartOffsets.floorKey(sinceEpoch), 0));
+                        .map(offset -> Math.max(offset, startOffset))
+                        .toList(),
+                Objects.requireNonNullElse(epochStartOffsets.floorKey(sinceEpoch), 0));
     }
 
     public int getLeaderEpoch() {
