@@ -50,7 +50,9 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 log.getDescription(),
                 partition,
                 log.isFenced(partition),
-                new PatternResultFormat(format.resultPattern(), format.idParser(), /* startOffsets= */ null));
+                format == null
+                        ? null
+                        : new PatternResultFormat(format.resultPattern(), format.idParser(), /* startOffsets= */ null));
     }
 
     /** Blocks. {@code isFenced} states that no session of the task can commit any more. */
@@ -89,7 +91,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                         : NamedResultSearch.Inputs.create(
                                 format,
                                 last.header().progress().positions().keySet().stream()
-                                        .filter(description.topics()::containsKey)
+                                        .filter(topic -> description.topics().containsKey(topic))
                                         .toList(),
                                 last.header().progress(),
                                 /* hasHeldInput= */ false));
