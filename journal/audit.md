@@ -33,6 +33,7 @@ The audit adds no round trip. The real runs shared four cores with the broker on
 - *The end of a gap locates it.* A stage was truncated between two reads of one search, so the gap ended above cached batches, and deleted results counted as lost.
 - *An epoch that ends above the anchor has its results.* A forced election can pick a replica with a longer tail of an earlier epoch. An anchor now also has the epoch of its results, and a leader that lacks it is searched.
 - *Another task's write receipt shows that this task's was stored.* A delayed request can replace it, and the control topic can lack the list of the task's own sessions. Each narrower exemption left such a case, so there is none: the changelogs are read, once for each 2^18 candidates.
+- *Only an election can explain absent results.* So can a recreated output, if no checkpoint has its topic ID. `recover` then wrote them again after it had printed them as missing.
 - *The batch at the last stable offset is the hanging transaction's.* Kafka keeps a transaction open after retention has deleted its records. The search now starts from `DescribeProducers`.
 - *The audit stops truncation under frequent restarts.* `TruncationDelayTest` failed for 2 of 12 scheduler seeds. Its workload had implausible timestamps, whose IDs get the brokers' clock and so pinned the rebuild start.
 

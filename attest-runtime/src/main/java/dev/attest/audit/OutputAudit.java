@@ -32,6 +32,7 @@ public final class OutputAudit {
      */
     record Round(
             TaskHistory history,
+            LogDescription description,
             PartitionMonitor monitor,
             long auditedPosition,
             long markerDeadlineMs,
@@ -244,6 +245,7 @@ public final class OutputAudit {
                 : completedFuture(null);
         Round round = new Round(
                 history,
+                description,
                 monitor,
                 auditedPosition,
                 markerDeadlineMs,

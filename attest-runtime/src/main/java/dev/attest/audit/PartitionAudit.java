@@ -3,8 +3,10 @@ package dev.attest.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.attest.audit.AuditCheckpoint.Anchor;
+import dev.attest.execution.OutputPartitionCounts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -166,7 +168,16 @@ final class PartitionAudit {
                 .sendRequest("list the offsets of " + partition, log -> log.getOffsets(partition))
                 .thenCompose(offsets -> new LossSearch(
                                 round.history(), partition, offsets.start(), requiresProof, round.restoresMarkers())
-                        .findLoss(spans));
+                        .findLoss(spans))
+                // Without a checkpoint, only the commits show that their output was recreated, which has a halt of its
+                // own.
+                .thenApply(found -> found.filter(loss -> requiresProof
+                        || !OutputPartitionCounts.hasUsedFormerTopic(
+                                loss.end(),
+                                partition.topic(),
+                                Objects.requireNonNull(
+                                                round.description().topics().get(partition.topic()))
+                                        .id())));
     }
 
     private boolean advanceAnchor(List<Write> writes, PartitionMonitor.State state, long markerEnd) {

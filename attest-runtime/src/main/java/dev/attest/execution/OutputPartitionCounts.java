@@ -46,6 +46,11 @@ public final class OutputPartitionCounts {
         return progress.attributes().getOrDefault(ATTRIBUTE_PREFIX + topic, "").startsWith(topicId + ";");
     }
 
+    /** Returns whether the task with {@code progress} last wrote to a topic of that name with another ID. */
+    public static boolean hasUsedFormerTopic(InputProgress progress, String topic, UUID topicId) {
+        return progress.attributes().containsKey(ATTRIBUTE_PREFIX + topic) && !hasUsedTopic(progress, topic, topicId);
+    }
+
     void saveAttributes(Map<String, String> attributes) {
         attributes.putAll(usedAttributes);
     }
