@@ -90,7 +90,11 @@ final class Incidents {
     }
 
     private long awaitCheckpoints() {
-        simulation.await("CheckpointsCatchUp", CHECKPOINT_TIMEOUT_MS, this::isEveryCommitDurable);
+        // Each snapshot commits, and their interval can be shorter than that of checkpoints.
+        environment
+                .bucket()
+                .runDuringOutage(() ->
+                        simulation.await("CheckpointsCatchUp", CHECKPOINT_TIMEOUT_MS, this::isEveryCommitDurable));
         return drawLossStartMs();
     }
 

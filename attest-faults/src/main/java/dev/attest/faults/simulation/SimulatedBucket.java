@@ -67,6 +67,16 @@ final class SimulatedBucket {
         interceptor = value;
     }
 
+    /** Fails every call until {@code action} returns. */
+    void runDuringOutage(Runnable action) {
+        Interceptor previous = interceptor;
+        interceptor = (process, operation, key, call) -> {
+            throw new IOException("the store is unavailable");
+        };
+        action.run();
+        interceptor = previous;
+    }
+
     /** {@code action} gets the key of each object that the product deletes. */
     void setDeleteListener(Consumer<String> action) {
         onDelete = action;
