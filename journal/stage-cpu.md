@@ -35,3 +35,5 @@ Alternating runs could not show a gain: the new build first took 10.4 µs and th
 | After | 3.7, 5.4 and 3.7, 5.5 | 14.8 and 14.6 | 27.2 and 26.9 |
 
 The unordered job's task thread took 9.7 to 12.3 s. A profile with `-XX:+DebugNonSafepoints` between the two sets of changes was flat: no line of the ordering had over 2% of the task thread. The largest entries are common to both jobs: the first read of a fetched record (11%), and `PackedRecords.countByPartition` (12%), which creates a span for each record of a repartitioned output.
+
+Three default runs of that build (8284aa61) at a load average of 55 to 90 gave, unordered and ordered, 4.6 and 5.6, 2.2 and 8.8, 3.0 and 5.4 µs for one stage, and 6.4 and 11.8, 3.8 and 6.7, 4.7 and 8.7 for two. The ratio of the medians is 1.9 for both, so the target is missed there.
