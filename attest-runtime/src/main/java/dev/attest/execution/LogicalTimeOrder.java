@@ -229,7 +229,7 @@ final class LogicalTimeOrder implements CallOrder {
                 units = callProcessor(input, operator, key);
             } else {
                 beginCall(caller, operator, key, null);
-                if (!operator.tableInputs.isEmpty()) {
+                if (operator.usesTable) {
                     parts.tables().admitHandler(key.getStreamTimeMs());
                 }
                 parts.scheduler().runFirst(((HandlerCaller) caller).getSchedule());
@@ -260,7 +260,7 @@ final class LogicalTimeOrder implements CallOrder {
         boolean isUntimed = source != null && source.isTimedByEmission();
         boolean isDelayed = source != null && checkDelay(source);
         beginCall(caller, operator, key, isUntimed ? source : null);
-        if (!operator.tableInputs.isEmpty() || runner.getBinding().findMaterializedStore() != null) {
+        if (operator.usesTable) {
             parts.tables().admitRecord(runner);
         }
         runner.getChecks().beginFirstRecord();

@@ -27,6 +27,9 @@ final class Operator {
     @Nullable
     Operator mergedSources;
 
+    /** Whether a caller reads or writes the store of a {@code materialize} source or stage. */
+    boolean usesTable;
+
     private OrderKey lastKey = OrderKey.MIN;
     private @Nullable Caller blocker;
 

@@ -52,6 +52,9 @@ final class OperatorGraph {
                     operator.tableInputs.addAll(inputs);
                 }
             });
+            operator.usesTable = !operator.tableInputs.isEmpty()
+                    || operator.listCallers(InputCaller.class).stream()
+                            .anyMatch(caller -> caller.getRunner().getBinding().findMaterializedStore() != null);
             if (operator.listCallers(InputCaller.class).isEmpty()) {
                 operator.possibleSchedulers.addAll(callers.sources);
                 operator.possibleSchedulers.addAll(stages);

@@ -102,7 +102,10 @@ final class TableGate implements AutoCloseable {
         InputQueue queue = input.getQueue();
         if (input.getBinding().findMaterializedStore() == null) {
             admitCall(input, Math.max(scope.getTime().getVisibleTimeMs(), queue.getFirstTimestampMs()));
-        } else if (isOrdered && input.getMode() != InputMode.PRIORITY) {
+        } else if (isOrdered
+                && input.getMode() != InputMode.PRIORITY
+                && !input.getChecks().isRepartitionStage()) {
+            // A stage's store has no versions, because it shares the operator of its readers.
             getLoad(input)
                     .recordRow(queue.getPosition().offset(), input.getChecks().getMergeTimeMs());
         }

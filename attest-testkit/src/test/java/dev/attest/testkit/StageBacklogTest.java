@@ -81,6 +81,30 @@ class StageBacklogTest {
         assertThat(readValues(driver)).isEqualTo(listJoinedValues());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stageJoinsATableThatAnotherStageMaterializes(boolean isBacklog) {
+        TestDriver driver = new TestDriver(
+                createBuilder()
+                        .addInput(ROWS, Processors.forward(STAGE))
+                        .addInput(INPUT, Processors.forward(SECOND_STAGE))
+                        .addRepartition(STAGE, Processors.materialize(TABLE))
+                        .addRepartition(SECOND_STAGE, joinTable(OUTPUT))
+                        .build(),
+                2);
+
+        for (int index = 0; index < RECORD_COUNT; index++) {
+            driver.sendToPartition(ROWS, index % 2, "key", "row" + index, index * 1_000L);
+            driver.sendToPartition(INPUT, 1, "key", "event" + index, index * 1_000L + 500);
+            if (!isBacklog) {
+                driver.processInput();
+                driver.crashAndRecover();
+            }
+        }
+
+        assertThat(readValues(driver)).isEqualTo(listJoinedValues());
+    }
+
     @Test
     void queryReadsEachStoreAsOfTheTimeOfItsOperator() {
         KeyValueSpec<String, String> sourceStore = createExpiringStore("source");
