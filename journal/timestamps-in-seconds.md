@@ -30,4 +30,5 @@ Any jump beyond a window is logged, at most once a minute unless it doubles.
 ## Wrong guesses
 
 - The first version read each store's time in the execution's constructor. Operators are created by the first slice, so a store of a lagging operator would have taken the task's highest time. For the same reason, a commit before the first slice now expires nothing.
+- The earlier time was first the store's time after any step. A model tester added a daily window: time stops at its end before the corrected record runs, and by then an hour's entries had all expired. Now only a record's own time counts, the commit holds it, and nothing later is deleted below the limit. A record that a timer sends to a stage still counts there.
 - The first test expected an untimed input's store to advance at every record. Only writes advance it.

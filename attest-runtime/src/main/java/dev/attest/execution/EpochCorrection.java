@@ -12,15 +12,13 @@ import java.util.function.LongUnaryOperator;
  * milliseconds. The entries that were live before it count as written after it. None is rewritten: the store stops its
  * expiry at {@code beforeMs} for one window, and reads translate the earlier timestamps.
  *
- * @param beforeMs the store's last time below the limit
- * @param afterMs its first time from the limit on
+ * @param beforeMs the last time below the limit that a record gave the store. Timers and windows raise the time further,
+ *     but only because the corrected record follows
+ * @param afterMs the store's first time from the limit on, or 0 until then
  */
 public record EpochCorrection(long beforeMs, long afterMs) {
     /** March 1973. A count of seconds stays below it for three thousand years. */
     static final long LIMIT_MS = 100_000_000_000L;
-
-    /** Stands for a store that has entries below the limit, and whose time has not passed it. */
-    static final EpochCorrection PENDING = new EpochCorrection(0, 0);
 
     private static final CommitField<ByStore> FIELD = new CommitField<>(10, ByStore.class);
 
@@ -38,8 +36,13 @@ public record EpochCorrection(long beforeMs, long afterMs) {
 
     /** Returns a function from the stored timestamp of a live pair, in seconds, to the one that counts. */
     public static LongUnaryOperator createSecondsTranslation(InputProgress progress, String storeName) {
-        long afterSeconds = readField(progress).getOrDefault(storeName, PENDING).afterMs / 1000;
+        EpochCorrection correction = readField(progress).get(storeName);
+        long afterSeconds = correction == null ? 0 : correction.afterMs / 1000;
         return seconds -> seconds < LIMIT_MS / 1000 ? Math.max(seconds, afterSeconds) : seconds;
+    }
+
+    boolean isPending() {
+        return afterMs == 0;
     }
 
     /** Returns whether an entry that has expired by its stored {@code expiryMs} is live at {@code timeMs}. */

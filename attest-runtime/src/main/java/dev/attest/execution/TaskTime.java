@@ -36,6 +36,9 @@ public final class TaskTime {
     /** A time that an earlier release has deferred. It applies from the next timed record on. */
     private final long pendingTimeMs;
 
+    /** The time of the current record, if it has a valid one. */
+    private long recordTimeMs = NONE;
+
     private boolean isRecordUntimed;
     private long untimedTimestampMs;
     private long minWriteTimeMs;
@@ -121,12 +124,14 @@ public final class TaskTime {
     }
 
     void beginTimedRecord(long timestampMs) {
+        recordTimeMs = orderedTimeMs == NONE ? timestampMs : orderedTimeMs;
         if (orderedTimeMs == NONE) {
             raiseStreamTime(Math.max(pendingTimeMs, timestampMs));
         }
     }
 
     void beginUntimedRecord(long timestampMs) {
+        recordTimeMs = orderedTimeMs == NONE ? timestampMs : orderedTimeMs;
         isRecordUntimed |= orderedTimeMs == NONE;
         untimedTimestampMs = timestampMs;
         minWriteTimeMs = timestampMs;
@@ -143,6 +148,7 @@ public final class TaskTime {
         isRecordUntimed = false;
         minWriteTimeMs = 0;
         updateCorrections();
+        recordTimeMs = NONE;
     }
 
     /** Notes each store's time between two steps. */
@@ -192,9 +198,6 @@ public final class TaskTime {
         private final String storeName;
         private @Nullable EpochCorrection correction;
 
-        /** The store's time after the previous step, while its correction is pending. */
-        private long earlyTimeMs;
-
         private StoreTime(String storeName) {
             this.storeName = storeName;
             correction = corrections.get(storeName);
@@ -203,27 +206,29 @@ public final class TaskTime {
         /** Precedes the first step, for a store whose entries expire. Earlier releases recorded no pending correction. */
         void startCorrection() {
             if (getPurgeTimeMs() > 0) {
-                expectCorrection(getPurgeTimeMs());
+                expectCorrection(getPurgeTimeMs(), getPurgeTimeMs());
             }
             updateCorrection();
         }
 
-        private void expectCorrection(long timestampMs) {
+        private void expectCorrection(long timestampMs, long beforeMs) {
             if (correction == null && timestampMs < EpochCorrection.LIMIT_MS && !isVersioned) {
-                setCorrection(EpochCorrection.PENDING);
+                setCorrection(new EpochCorrection(beforeMs, 0));
                 hasPendingCorrection = true;
             }
         }
 
         private void updateCorrection() {
-            if (EpochCorrection.PENDING.equals(correction)) {
-                EpochCorrection completed = findCorrection(getPurgeTimeMs());
-                if (completed == null) {
-                    earlyTimeMs = getPurgeTimeMs();
-                    hasPendingCorrection = true;
-                } else {
-                    setCorrection(completed);
+            if (correction != null && correction.isPending()) {
+                long timeMs = getPurgeTimeMs();
+                if (timeMs >= EpochCorrection.LIMIT_MS) {
+                    setCorrection(new EpochCorrection(correction.beforeMs(), timeMs));
+                    return;
                 }
+                if (timeMs == recordTimeMs) {
+                    setCorrection(new EpochCorrection(timeMs, 0));
+                }
+                hasPendingCorrection = true;
             }
         }
 
@@ -238,15 +243,17 @@ public final class TaskTime {
             if (correction == null || timeMs < EpochCorrection.LIMIT_MS) {
                 return null;
             }
-            return correction.equals(EpochCorrection.PENDING) ? new EpochCorrection(earlyTimeMs, timeMs) : correction;
+            return correction.isPending() ? new EpochCorrection(correction.beforeMs(), timeMs) : correction;
         }
 
         /** Returns the time by which entries with a window or time to live of {@code lifetimeMs} may be deleted. */
         long getDeletionTimeMs(long lifetimeMs) {
             long timeMs = getPurgeTimeMs();
-            EpochCorrection current = findCorrection(timeMs);
+            EpochCorrection current = correction;
             // A set's window ends with a whole second.
-            return current != null && timeMs - current.afterMs() - 1000 < lifetimeMs ? current.beforeMs() : timeMs;
+            return current != null && (current.isPending() || timeMs - current.afterMs() - 1000 < lifetimeMs)
+                    ? Math.min(timeMs, current.beforeMs())
+                    : timeMs;
         }
 
         /** Returns whether the set {@code pairs} has the pair at {@code timeSeconds}. */
@@ -311,7 +318,7 @@ public final class TaskTime {
 
         /** Own time starts below stream time only if {@code isEmpty}, so that no expired entry returns. */
         void beginWrite(boolean isEmpty) {
-            expectCorrection(getTimestampMs());
+            expectCorrection(getTimestampMs(), 0);
             if ((isRecordUntimed || isOwn()) && getCallTimeMs() > ownTimeMs) {
                 Objects.requireNonNull(transaction, "committed state is read-only")
                         .enlist(this);

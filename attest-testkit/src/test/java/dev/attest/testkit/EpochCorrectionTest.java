@@ -13,6 +13,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Processor;
 import dev.attest.api.Processors;
 import dev.attest.api.TaskContext;
+import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.control.ControlRecord;
@@ -33,6 +34,7 @@ class EpochCorrectionTest {
     private static final long LIFETIME_MS = 60_000;
     private static final long CORRECTED_TIME_MS = 1_700_000_000_000L;
     private static final Topic<String, String> STAGE = Topic.managed("stage", Serdes.String(), Serdes.String());
+    private static final TimerSpec<String> TIMERS = TimerSpec.of("timers", Serdes.String());
     private static final KeyValueSpec<String, String> CACHE = TABLE.withTimeToLive(Duration.ofMillis(LIFETIME_MS));
     private static final WindowedSetSpec<String, String> SET =
             WindowedSetSpec.of("set", Serdes.String(), Serdes.String(), Duration.ofMillis(LIFETIME_MS));
@@ -45,7 +47,7 @@ class EpochCorrectionTest {
     @MethodSource("listSeeds")
     void liveEntriesCountAsWrittenAtTheCorrection(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        TestDriver driver = new TestDriver(createApplication(seed % 3));
+        TestDriver driver = new TestDriver(createApplication(seed % 3, /* hasTimers= */ seed % 2 == 0));
         Map<String, Long> writeTimesMs = new HashMap<>();
         List<String> expected = new ArrayList<>();
         int correctionIndex = random.nextInt(1, 20);
@@ -81,12 +83,12 @@ class EpochCorrectionTest {
     void entriesOfFeatureLevel3CountAsWrittenAtTheCorrection() {
         Deployment deployment = new Deployment(1, INPUT.name(), OUTPUT.name());
         var unusedHold = deployment.operator.append(new ControlRecord.LevelHold());
-        deployment.deploy(createApplication(1), 0);
+        deployment.deploy(createApplication(1, /* hasTimers= */ false), 0);
         deployment.sendToAll(INPUT.name(), "", 1_000);
         deployment.settle();
         deployment.killWorker(0);
         var unusedRelease = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
-        deployment.deploy(createApplication(1), 0);
+        deployment.deploy(createApplication(1, /* hasTimers= */ false), 0);
 
         deployment.sendToAll(INPUT.name(), "", deployment.scheduler.getEpochMs());
         deployment.settle();
@@ -105,25 +107,33 @@ class EpochCorrectionTest {
         });
     }
 
-    private static Application createApplication(int variant) {
+    private static Application createApplication(int variant, boolean hasTimers) {
         ApplicationBuilder builder =
                 Application.builder().addStore(CACHE).addStore(SET).addOutput(OUTPUT);
+        if (hasTimers) {
+            builder.addTimers(TIMERS, task -> (key, timeMs) -> {});
+        }
         if (variant == 0) {
             return builder.addInput(INPUT, Processors.forward(STAGE))
-                    .addRepartition(STAGE, EpochCorrectionTest::createProcessor)
+                    .addRepartition(STAGE, task -> createProcessor(task, hasTimers))
                     .build();
         }
         InputMode mode = variant == 1 ? InputMode.MERGED : InputMode.UNTIMED;
-        return builder.addInput(INPUT, mode, EpochCorrectionTest::createProcessor)
+        return builder.addInput(INPUT, mode, task -> createProcessor(task, hasTimers))
                 .build();
     }
 
-    private static Processor<String, String> createProcessor(TaskContext task) {
+    private static Processor<String, String> createProcessor(TaskContext task, boolean hasTimers) {
+        var timers = hasTimers ? task.getTimers(TIMERS) : null;
         var set = task.getWindowedSet(SET);
         var cache = task.getKeyValueStore(CACHE);
         var output = task.getOutput(OUTPUT);
         return record -> {
             String key = record.requireKey();
+            if (timers != null) {
+                // It fires before the corrected record, at a time by which every entry has expired.
+                timers.schedule(key, record.getTimestampMs() + 100 * LIFETIME_MS);
+            }
             boolean isCached = cache.get(key) != null;
             output.emit(key, !set.add(key, "") + "," + isCached);
             // Only writes advance the time of an untimed input's store.
