@@ -1,5 +1,6 @@
 package dev.attest.migration;
 
+import dev.attest.execution.InputPhase;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.OffsetRange;
@@ -80,6 +81,10 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
     private void checkTask(int task, OffsetRange retained) {
         SnapshotPosition position = replay.positions().get(task);
         HandoverState state = phases.getHandover(task);
+        // No takeover begins while a task is held, so that task has lost its state since. The others need nothing.
+        if (phases.isAnyHeld() && state.isFinal() && InputPhase.hasPlan(phases.commits().get(task), request.inputTopic())) {
+            return;
+        }
         if (state.equals(HandoverState.NONE)) {
             throw new ConfigurationException(
                     "Task " + task + " does not wait for a cut-over of topic " + request.inputTopic()

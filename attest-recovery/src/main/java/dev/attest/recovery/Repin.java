@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.store.CommitPoint;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
@@ -289,9 +290,17 @@ public final class Repin {
                                 .filter(range -> range.endOffset() > 0)
                                 .toList(),
                         output + " was recreated, so readers cannot get the results that they had not read"));
-            }
-        }
-    }
+   if (mayHaveLostCommits(log, task)) {
+      log.addImpliedLoss(new Loss(Loss.Kind.UNVERIFIED_RESULTS, task, List.of(), "the changelog has had an election since its last commit, and only the former " + output + " could show that no later one is lost"));
+   }
+ } } }
+
+ private static boolean mayHaveLostCommits(DamagedLog log, int task) {
+   CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
+   long offset = last == null ? 0 : last.offset();
+   TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
+   return log.waitForResult("the elections of " + changelog, log.getSource().getLog().findLeaderChanges(changelog, 0, offset)).offsets().stream().anyMatch(election -> election > offset);
+ }
 
     /** An old position means nothing in a new topic, even if it is inside its range. A mirrored changelog has them too. */
     private static void invalidatePositions(

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.Damage.Operation;
@@ -306,7 +307,7 @@ final class DamageRun {
     private boolean isHalted(boolean isOverdue) {
         List<WorkerStatus> statuses = fleet.listStatuses();
         boolean hasHaltedCopy = streamTasks().anyMatch(task -> fleet.countCopies(task, PhaseName.HALTED) > 0);
-        return (!statuses.isEmpty() && statuses.stream().allMatch(status -> status.fault() != null))
+        return (!statuses.isEmpty() && statuses.stream().allMatch(status -> status.fault() != null && !status.fault().contains(Workload.INJECTED_FAILURE)))
                 || (hasHaltedCopy && (isOverdue || hasHaltRecord()))
                 || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION)
                 || (isOverdue && fleet.hasStall(Stall.Cause.OPEN_INPUT_TRANSACTION))
