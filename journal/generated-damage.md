@@ -33,13 +33,63 @@ Two forks with equal positions nearly always hold the same payments, so no reade
 
 New on 0.3.0: a changelog that is truncated to offset 0 repeats every result; a hanging changelog transaction that no coordinator knows stalls its task for ever; `resume` after a recreated output writes every result again; and a standby keeps restoring after the changelog has lost only its last marker.
 
+## Results with the audit and the planner
+
+With the operator, 102 of 500 mixed seeds failed at first. Each group of failures was traced to its cause. Seeds are not listed, because every change of the code reshuffles them.
+
+### Results that were wrong or missing, and that no plan printed
+
+| Cause | Fix |
+| --- | --- |
+| A repin committed for a task, and that commit's output offsets superseded the only evidence of lost commits | The first commit of any operator notes that evidence before |
+| A reseed deleted the history in which the audit finds lost results, and only a halt for that cause looked for them | The halt keeps the findings, and every resume asks the audit |
+| An output and the changelog lost the same commit, and a later commit followed in both. The last result then matches the state | After lost commits, the plan compares the two results around each election of the output. For other jobs, a broken chain and any election of an output need an acceptance |
+| The changelog lost a marker, later commits and all other evidence of them | A lost changelog marker counts as lost commits, since it was the start of a lost tail |
+| A hanging output transaction was aborted after the changelog had lost its commit, and later results hid the gap | That abort is a loss if a commit marker follows |
+| An empty output was taken for one that had never had results, although it was recreated | Results that are written again, or that lost commits can have had, are printed as repeats |
+| The input and the output both lost the records of a disk's state. Nothing was left to compare | The range between the results and the state is printed as missing |
+| A disk had read a lost tail of the input, and the results those of its replacement | The replay starts at the divergence, not at the disk's position |
+| A position of an unknown topic was moved to the start of the current one, which printed no lost input | It does now |
+| A stage was truncated to its log start, so lost records looked deleted, and the printed range began too late | After one proven loss, deleted offsets at an election prove nothing |
+| A stage reused the offsets of a lost tail, and its reader skipped the new records as processed | The read range has a leader epoch |
+| After the loss of the control topic and the changelog, a late barrier made one task look new | All tasks halt if none has a commit |
+| The changelog lost commits while their output was recreated | The repin prints that if the changelog has had an election since its last commit |
+
+### Halts without a way on
+
+Most had one cause: the default recovery was not total. It skipped a disk that was behind, ahead of the results or in no known order, and then cleared the halt of a task that nothing could rebuild. The flags that accept those disks existed, but printed no range and applied to every task of a disk.
+
+| Option | Outcome |
+| --- | --- |
+| Take the best disk so far, and let a later one replace it | Rejected. An old disk's export becomes the child of the log's last commit, so a newer disk then looks like its ancestor |
+| Note in the halt that a disk was seen, and take it at the second run | Rejected. A repeat after a crash is a second run too |
+| A last resort that needs an acceptance, after a pass over all disks without any; then an empty state, with another | Chosen |
+
+| Other cause | Fix |
+| --- | --- |
+| Only halted tasks were recovered, so each task needed its own round | With stopped workers, the command checks every task |
+| A mirror's offset that the results contradicted was a refusal that no hash accepted | It is a loss |
+| A bad block on a disk ended the command, and a damaged foreign copy was kept for ever | The copy is skipped and set aside |
+| A hanging transaction was missed if its first batch was deleted, its producer had a later transaction, or nobody knew that producer | The leader names it, the session is fenced first, and an unknown producer's abort needs an acceptance |
+| A coordinator that had lost its tail [stayed in `PrepareCommit`](stuck-transaction.md), in about 3% of the seeds | The fence recognizes that |
+| A plan's hash depended on the order in which concurrent audits ended | Losses and findings are sorted |
+| A task that lost its state waited for a cut-over, which refused because the others were live | It starts that task |
+| A starting worker compared the topics with a replaced identity before it had read the tombstone, and reported a fault | It first reads to the end |
+| `import` failed if the owner truncated the changelog during its read of a ledger | It reads again |
+
+### Mistakes of the simulation
+
+- The oracle learned of losses from the plans that asked for an acceptance, and so missed those that a named action implies. It now parses what the commands print, which also tests that text.
+- It counted a stage record as processed once the position had passed it. With waiting records neither order holds, so it now follows the calls.
+- Two inputs can cause equal lines of a timer. A result is now attributed to the commit that wrote it.
+- The forged fork had the positions of one commit and the state of its parent. No owner writes that, and after a lost tail nothing can show it.
+
 ## Wrong guesses
 
 - An operator's export does not name its source as its parent. The history finds the source by state digest, stream time and positions.
 - Truncating the control topic inside its compacted range stalled about 2% of the seeds. No replica can have that log, since a shorter one is not compacted by later records.
 - With an independent loss time for each partition, two logs rarely lost the same interval. Half of the incidents now share one.
 - The oracle was expected to dominate a seed's cost. It takes 7%. Short fault periods and at most four tasks gave 0.2 to 0.4 core seconds for a seed without a recovery.
-
-## A coordinator that stays in PrepareCommit
-
-If `__transaction_state` loses its tail after a prepared commit, the next coordinator repeats the markers. A partition that has a later epoch refuses them, and Kafka's source then cancels the remaining markers without completing the transaction. A fence of that ID never ends. Such runs were excluded until the fence [recognized that state](stuck-transaction.md).
+- That share grew to 32% once runs went on through recoveries, because each poll compared everything again. Interning the results and comparing only at the ends of the stable period halved it. A seed now takes about 1.5 core seconds on a busy machine. For runs of a few minutes, `-XX:TieredStopAtLevel=1` is twice as fast, since the optimizing compiler takes half of four cores.
+- The coordinator in `PrepareCommit` was first excluded as an assumption. A model reviewer showed that the partitions tell it from a slow one, and reproduced it on a real broker.
+- An operator's commit was thought to name its session. Only the transaction does.
