@@ -105,7 +105,7 @@ public final class CompleteTransaction {
         int task = output.partition();
         if (log.getPartitionCount(output.topic()) == log.getSource().getPartitionCount()
                 && (log.hasNote(task, HaltNote.DIVERGED) || log.findLastCommit(task) == null)
-                && hasCommitMarker(log, output, hanging.startOffset())) {
+                && log.streamBatches(output, hanging.startOffset()).anyMatch(batch -> batch.kind() == BatchHeader.Kind.COMMIT)) {
             log.addImpliedLoss(new Loss(
                     Loss.Kind.MISSING_RESULTS,
                     task,
@@ -115,22 +115,7 @@ public final class CompleteTransaction {
         }
     }
 
-    private static boolean hasCommitMarker(DamagedLog log, TopicPartition partition, long startOffset) {
-        long endOffset = InputProbe.getOffsets(log, partition).end();
-        for (long offset = startOffset; offset < endOffset; ) {
-            BatchPage page = log.waitForResult(
-                    "offset " + offset + " of " + partition,
-                    log.getSource().getLog().readBatches(partition, offset));
-            if (page.batches().stream().anyMatch(batch -> batch.kind() == BatchHeader.Kind.COMMIT)) {
-                return true;
-            }
-            offset = page.nextOffset();
-            endOffset = Math.min(endOffset, page.highWatermark());
-        }
-        return false;
-    }
-
-    /** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
+/** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
     private static Optional<HangingTransaction> findForgottenTransaction(DamagedLog log, TopicPartition partition) {
         Definition.TopicRole role = findRole(log, partition.topic());
         boolean isChangelog = partition.topic().equals(log.getTopics().getChangelog());

@@ -1,5 +1,9 @@
 package dev.attest.recovery;
 
+import java.util.stream.Stream;
+import java.util.function.LongFunction;
+import dev.attest.log.BatchPage;
+import dev.attest.log.BatchHeader;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.LostResults;
@@ -402,7 +406,16 @@ public final class DamagedLog implements AutoCloseable {
                 .thenApply(open -> open.map(found -> found.id().producerId()));
     }
 
-    List<Long> listProducerIds(int task) {
+    /** Reads the batches from {@code startOffset} up to the present end, one page at a time. */
+ Stream<BatchHeader> streamBatches(TopicPartition partition, long startOffset) {
+   long endOffset = InputProbe.getOffsets(this, partition).end();
+   LongFunction<BatchPage> readPage = offset -> waitForResult("offset " + offset + " of " + partition, source.getLog().readBatches(partition, offset));
+   return Stream.<@Nullable BatchPage>iterate(readPage.apply(startOffset), Objects::nonNull,
+       page -> Objects.requireNonNull(page).nextOffset() < Math.min(endOffset, page.highWatermark()) ? readPage.apply(page.nextOffset()) : null)
+     .flatMap(page -> Objects.requireNonNull(page).batches().stream());
+ }
+
+ List<Long> listProducerIds(int task) {
         return control.getProducerIds(task, source.getIdentity(task).changelogTopicId());
     }
 

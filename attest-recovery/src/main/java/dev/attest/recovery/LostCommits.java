@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.log.BatchHeader;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.LostCommitCheck;
 import dev.attest.audit.NamedResultSearch;
@@ -139,6 +140,27 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                 && topic.getValue().getPartitionCount() != source.getPartitionCount()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Returns whether only the outputs can exclude a lost commit or a torn transaction after the task's last commit. */
+    static boolean mayHaveLaterResults(DamagedLog log, int task) {
+        CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
+        return hasLaterElection(log, task)
+                || log.streamBatches(new TopicPartition(log.getTopics().getChangelog(), task), last == null ? 0 : last.offset())
+                   .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL).map(BatchHeader::getTransactionId).distinct().count() > (last == null ? 0 : 1);
+    }
+
+    private static boolean hasLaterElection(DamagedLog log, int task) {
+        CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
+        long commitOffset = last == null ? 0 : last.offset();
+        TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
+        return log.waitForResult("the elections of " + changelog, log.getSource().getLog().findLeaderChanges(changelog, 0, commitOffset)).offsets().stream().anyMatch(election -> election > commitOffset);
+    }
+
+    /** Like {@link #hasEvidence}, but also true if an output can have lost the evidence together with results. */
+    static boolean mayHaveLostCommits(DamagedLog log, int partition) {
+        return hasEvidence(log, partition) || (hasLaterElection(log, partition)
+           && (log.findCause(partition) instanceof HaltCause.LostResults || !log.findLostResults(partition).isEmpty()));
     }
 
     static boolean hasEvidence(DamagedLog log, int partition) {

@@ -49,7 +49,8 @@ final class PositionPlan {
         hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                 || LostCommits.hasEvidence(log, partition)
-                || mayHaveUnauditedLoss();
+                || mayHaveUnauditedLoss()
+  || (log.findCause(partition) instanceof HaltCause.LostResults lost && !lost.isProven() && LostCommits.mayHaveLaterResults(log, partition));
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
         wasMoved = log.hasNote(partition, HaltNote.MOVED);
     }

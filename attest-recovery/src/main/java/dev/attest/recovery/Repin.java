@@ -277,10 +277,12 @@ public final class Repin {
             DamagedLog log, int task, InputProgress progress, Map<String, UUID> formerIds) {
         for (String output : OutputPartitionCounts.parseCounts(progress).keySet()) {
             LogDescription.Topic current = log.getDescription().topics().get(output);
-            if (current != null
-                    && !progress.positions().containsKey(output)
-                    && !current.id().equals(formerIds.get(output))
-                    && !OutputPartitionCounts.hasUsedTopic(progress, output, current.id())) {
+            if (current == null
+                    || current.id().equals(formerIds.get(output))
+                    || OutputPartitionCounts.hasUsedTopic(progress, output, current.id())) {
+                continue;
+            }
+            if (!progress.positions().containsKey(output)) {
                 log.addImpliedLoss(new Loss(
                         Loss.Kind.MISSING_RESULTS,
                         task,
@@ -290,17 +292,13 @@ public final class Repin {
                                 .filter(range -> range.endOffset() > 0)
                                 .toList(),
                         output + " was recreated, so readers cannot get the results that they had not read"));
-   if (mayHaveLostCommits(log, task)) {
-      log.addImpliedLoss(new Loss(Loss.Kind.UNVERIFIED_RESULTS, task, List.of(), "the changelog has had an election since its last commit, and only the former " + output + " could show that no later one is lost"));
-   }
- } } }
-
- private static boolean mayHaveLostCommits(DamagedLog log, int task) {
-   CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
-   long offset = last == null ? 0 : last.offset();
-   TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
-   return log.waitForResult("the elections of " + changelog, log.getSource().getLog().findLeaderChanges(changelog, 0, offset)).offsets().stream().anyMatch(election -> election > offset);
- }
+            }
+            if (LostCommits.mayHaveLaterResults(log, task)) {
+                log.addImpliedLoss(new Loss(Loss.Kind.UNVERIFIED_RESULTS, task, List.of(),
+                        "an election or an aborted transaction follows its last commit, and only the former " + output + " could show that no later result has committed"));
+            }
+        }
+    }
 
     /** An old position means nothing in a new topic, even if it is inside its range. A mirrored changelog has them too. */
     private static void invalidatePositions(

@@ -68,7 +68,8 @@ final class ReplayPlanner {
         ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, topic);
         if (expectation == null) {
             long offset = FormerPositions.getOffset(progress, topic);
-            if (!handover.isFinal() || offset < handover.endOffset()) {
+            // An input without a position can wait for a cut-over, whose records the order would defer.
+ if (!handover.isFinal() || offset < handover.endOffset() || !progress.positions().containsKey(topic)) {
                 return progress;
             }
             expectation = ReplayExpectation.createEmpty(offset, true);

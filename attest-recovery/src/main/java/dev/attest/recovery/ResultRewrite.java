@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.audit.LostResults;
 import dev.attest.audit.OutputAudit;
 import dev.attest.control.Agreement;
@@ -159,7 +160,8 @@ final class ResultRewrite {
     }
 
     private void addRepeats(InputProgress target, ResultPolicy policy) {
-        TaskResults task = losses.stream().allMatch(LostResults::isProven)
+        // Readers can have read all results of a former topic.
+ TaskResults task = losses.stream().allMatch(loss -> loss.isProven() && OutputPartitionCounts.hasUsedTopic(loss.end(), loss.output().topic(), log.getTopicId(loss.output().topic())))
                 ? TaskResults.findResults(log, partition, progress)
                 : null;
         boolean isExact = task != null && !task.hasForeignLastResult(log, progress);
@@ -184,8 +186,7 @@ final class ResultRewrite {
         if (!inputs.isEmpty() || !isExact) {
             // Lost commits can have later results.
             boolean isBounded = isExact
-                    || (!LostCommits.hasLostReceipt(log, partition)
-                            && LostCommits.findEvidence(log, partition).describeLoss() == null);
+                    || (!LostCommits.hasLostReceipt(log, partition) && !LostCommits.hasEvidence(log, partition));
             log.addLoss(
                     new Loss(
                             Loss.Kind.REPEATED_RESULTS,

@@ -47,8 +47,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         /** The inputs of all steps with this result, also of those that no task has continued. */
         final List<ConsumerRecord<byte[], byte[]>> causes = new ArrayList<>(1);
 
-        Content(Route route, String text) {
-            this.route = route;
+        final List<Step> writingSteps = new ArrayList<>(1);
+
+ Content(Route route, String text) { this.route = route;
             this.text = text;
         }
     }
@@ -100,7 +101,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         } else if (event instanceof Event.Committed committed) {
             Step step = history.getLastStep(committed.partition());
 
-            committed.outputs().forEach(output -> writingSteps.put(output, step));
+            committed.outputs().forEach(output -> { writingSteps.put(output, step); getContent(output).writingSteps.add(step); });
             commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
             step.getResults()
                     .forEach(result -> getContent(committed.partition(), result)
@@ -274,8 +275,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                                     .map(ResultOracle.this::getOriginal)
                                     .toList());
                 } else if (missingCounts.merge(content, -1, Integer::sum) < 0
-                        && !isRepeatAccepted(
-                                content.route.task(), content.causes, writeTimesMs.getOrDefault(record, 0L))) {
+                        && !isRepeatAccepted(content.route.task(), content.causes, findRepeatTimeMs(record, content))) {
                     differences.add(new Difference(
                             true, "a result is repeated: " + describeRecord(record) + ", " + describeContent(content)));
                 }
@@ -293,7 +293,14 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             });
         }
 
-        /** Different inputs can have equal results, such as those of a timer that each of them has set. */
+        /** One state can imply a result twice, so those of an abandoned state repeat only once the present one writes its own. */
+ private long findRepeatTimeMs(ConsumerRecord<byte[], byte[]> record, Content content) {
+   Step step = writingSteps.get(record);
+   long ownTimeMs = writeTimesMs.getOrDefault(record, 0L);
+   return step == null || lineageSteps.contains(step) ? ownTimeMs : content.writingSteps.stream().filter(lineageSteps::contains).mapToLong(ResultOracle.this::getCommitTimeMs).reduce(ownTimeMs, Math::max);
+ }
+
+ /** Different inputs can have equal results, such as those of a timer that each of them has set. */
         private boolean isResultOfLostInput(ConsumerRecord<byte[], byte[]> record) {
             Step step = writingSteps.get(record);
             return step != null
