@@ -107,7 +107,7 @@ final class PositionPlan {
         } else {
             isMoved = true;
         }
-        if (task != null && isFormer && !keepsOffsets) {
+        if (task != null && isFormer && !keepsOffsets) { checkEmptyOutput(task, target.offset(), FormerPositions.getOriginalOffset(position) > 0);
             if (!replayRecreatedInput(task, position, target)) {
                 moveToOtherTopic(task, position, target);
                 recordFormerResult(
@@ -376,7 +376,7 @@ final class PositionPlan {
                             + ". Pass --results-match if the old system has written them, or --skip-results to continue without them");
         }
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
-        checkEmptyOutput(task, resultsEnd);
+        checkEmptyOutput(task, FormerPositions.getOffset(progress, topic), FormerPositions.getOffset(progress, topic) > resultsEnd);
         // The audit needs the commits that are lost.
         List<InputRange> gaps = hasDiverged && rewind == null
                 ? task.findGaps(log, handoverEnd).stream()
@@ -440,14 +440,12 @@ final class PositionPlan {
     }
 
     /** Lost commits can have written results to a former output topic, which readers have seen. */
-    private void checkEmptyOutput(TaskResults task, long resultsEnd) {
+    private void checkEmptyOutput(TaskResults task, long offset, boolean hadResults) {
         String output = task.output().topic();
-        long offset = FormerPositions.getOffset(progress, task.input().topic());
         if (hasDiverged
                 && !policy.isMatchConfirmed()
                 && task.results().findRecord(0) == null
-                && (offset > resultsEnd
-                        || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
+                && (hadResults || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                         || !log.getTopicId(output)
                                 .equals(Reseed.getIdsBeforeHalt(log, partition).apply(output)))
                 && SummaryReader.hasRecords(log, task.input(), offset, Long.MAX_VALUE)) {
