@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.HaltCause;
 import dev.attest.log.BatchHeader;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.LostCommitCheck;

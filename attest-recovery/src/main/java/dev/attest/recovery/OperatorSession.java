@@ -282,7 +282,7 @@ final class OperatorSession implements AutoCloseable {
         if (parent != null && log.findStateSource(changelog.partition()) == null) {
             // The new commit supersedes the evidence in the outputs.
             if (!log.hasNote(changelog.partition(), HaltNote.DIVERGED)
-                    && LostCommits.hasEvidence(log, changelog.partition())) {
+                    && LostCommits.mayHaveLostCommits(log, changelog.partition())) {
                 log.updateNotes(changelog.partition(), Set.of(HaltNote.DIVERGED), Set.of());
             }
             log.setStateSource(

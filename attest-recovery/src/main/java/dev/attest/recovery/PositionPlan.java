@@ -48,9 +48,9 @@ final class PositionPlan {
         progress = FormerPositions.getProgress(log, partition, last);
         hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                || LostCommits.hasEvidence(log, partition)
+                || LostCommits.mayHaveLostCommits(log, partition)
                 || mayHaveUnauditedLoss()
-  || (log.findCause(partition) instanceof HaltCause.LostResults lost && !lost.isProven() && LostCommits.mayHaveLaterResults(log, partition));
+  ;
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
         wasMoved = log.hasNote(partition, HaltNote.MOVED);
     }

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.audit.LostResults;
 import dev.attest.audit.OutputAudit;
@@ -82,9 +84,26 @@ final class ResultRewrite {
     }
 
     private Stream<HaltCause.LostResults> streamFindings() {
-        return losses.stream().map(loss ->
-                (HaltCause.LostResults) loss.createException(partition).getHaltCause());
-    }
+        return losses.stream().map(loss -> {
+   var cause = (HaltCause.LostResults) loss.createException(partition).getHaltCause();
+   return hasMoveBack(loss) ? new HaltCause.LostResults(cause.topic(), cause.partition(), cause.startOffset(), List.of(), cause.isProven()) : cause;
+ }); }
+
+ /** Returns whether a position goes back between the commits of {@code loss}, so that its two ends bound no range. */
+ private boolean hasMoveBack(LostResults loss) {
+   AtomicReference<InputProgress> previous = new AtomicReference<>(loss.start());
+   AtomicBoolean isFound = new AtomicBoolean();
+   long startOffset = Math.max(loss.changelogOffset(), log.getSource().getOffsets(partition).start());
+   log.getSource().readCommits(partition, startOffset, 0, ChangelogSource.UnreadableRecords.SKIP, commit -> {
+      InputProgress before = Objects.requireNonNull(previous.get());
+      InputProgress after = commit.record().getHeader().progress();
+      if (!before.equals(loss.end())) {
+         isFound.compareAndSet(false, before.positions().keySet().stream().anyMatch(topic -> FormerPositions.getOffset(after, topic) < FormerPositions.getOffset(before, topic)));
+         previous.set(after);
+      }
+   });
+   return isFound.get();
+ }
 
     /**
      * Returns the rewind after which the task writes everything from the first lost result on, so that readers end with its

@@ -1,5 +1,6 @@
 package dev.attest.audit;
 
+import dev.attest.program.EventTimeState;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
@@ -32,12 +33,19 @@ public record LostResults(
                         position.getKey(),
                         task,
                         Math.max(0, StageOffsets.getProcessedOffset(start, position.getKey())),
-                        position.getValue().offset()))
+                        Math.max(position.getValue().offset(), getReadEnd(position.getKey()))))
                 .filter(range -> range.startOffset() < range.endOffset())
                 .toList();
     }
 
-    /** Returns the exception that halts {@code task}. */
+    /** A task processes the records of a stage beyond its position, which is that of the oldest waiting one. */
+ private long getReadEnd(String topic) {
+   EventTimeState state = EventTimeState.findInProgress(end);
+   EventTimeState.Stage stage = state == null ? null : state.stages().get(topic);
+   return stage == null ? 0 : stage.readRange().endOffset();
+ }
+
+ /** Returns the exception that halts {@code task}. */
     public LogDamageException createException(int task) {
         List<InputRange> inputs = listInputRanges(task);
         return new LogDamageException(
