@@ -1,8 +1,8 @@
 package dev.attest.migration;
 
-import dev.attest.execution.InputPhase;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.InputPhase;
 import dev.attest.log.OffsetRange;
 import dev.attest.payments.ImportBatch;
 import dev.attest.plan.Loss;
@@ -82,7 +82,9 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
         SnapshotPosition position = replay.positions().get(task);
         HandoverState state = phases.getHandover(task);
         // No takeover begins while a task is held, so that task has lost its state since. The others need nothing.
-        if (phases.isAnyHeld() && state.isFinal() && InputPhase.hasPlan(phases.commits().get(task), request.inputTopic())) {
+        if (phases.isAnyHeld()
+                && state.isFinal()
+                && InputPhase.hasPlan(phases.commits().get(task), request.inputTopic())) {
             return;
         }
         if (state.equals(HandoverState.NONE)) {

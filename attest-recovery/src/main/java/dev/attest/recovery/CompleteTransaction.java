@@ -9,7 +9,6 @@ import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.BatchHeader;
-import dev.attest.log.BatchPage;
 import dev.attest.log.Topics;
 import dev.attest.plan.Loss;
 import java.util.ArrayList;
@@ -105,7 +104,8 @@ public final class CompleteTransaction {
         int task = output.partition();
         if (log.getPartitionCount(output.topic()) == log.getSource().getPartitionCount()
                 && (log.hasNote(task, HaltNote.DIVERGED) || log.findLastCommit(task) == null)
-                && log.streamBatches(output, hanging.startOffset()).anyMatch(batch -> batch.kind() == BatchHeader.Kind.COMMIT)) {
+                && log.streamBatches(output, hanging.startOffset())
+                        .anyMatch(batch -> batch.kind() == BatchHeader.Kind.COMMIT)) {
             log.addImpliedLoss(new Loss(
                     Loss.Kind.MISSING_RESULTS,
                     task,
@@ -115,7 +115,7 @@ public final class CompleteTransaction {
         }
     }
 
-/** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
+    /** No coordinator will end the transaction of a producer that Kafka has forgotten, and nothing shows whose it is. */
     private static Optional<HangingTransaction> findForgottenTransaction(DamagedLog log, TopicPartition partition) {
         Definition.TopicRole role = findRole(log, partition.topic());
         boolean isChangelog = partition.topic().equals(log.getTopics().getChangelog());

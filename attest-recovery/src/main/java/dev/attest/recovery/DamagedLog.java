@@ -1,9 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.stream.Stream;
-import java.util.function.LongFunction;
-import dev.attest.log.BatchPage;
-import dev.attest.log.BatchHeader;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.LostResults;
@@ -24,6 +20,8 @@ import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
 import dev.attest.control.RecoveryState;
 import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.log.BatchHeader;
+import dev.attest.log.BatchPage;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
@@ -57,10 +55,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -407,15 +407,20 @@ public final class DamagedLog implements AutoCloseable {
     }
 
     /** Reads the batches from {@code startOffset} up to the present end, one page at a time. */
- Stream<BatchHeader> streamBatches(TopicPartition partition, long startOffset) {
-   long endOffset = InputProbe.getOffsets(this, partition).end();
-   LongFunction<BatchPage> readPage = offset -> waitForResult("offset " + offset + " of " + partition, source.getLog().readBatches(partition, offset));
-   return Stream.<@Nullable BatchPage>iterate(readPage.apply(startOffset), Objects::nonNull,
-       page -> Objects.requireNonNull(page).nextOffset() < Math.min(endOffset, page.highWatermark()) ? readPage.apply(page.nextOffset()) : null)
-     .flatMap(page -> Objects.requireNonNull(page).batches().stream());
- }
+    Stream<BatchHeader> streamBatches(TopicPartition partition, long startOffset) {
+        long endOffset = InputProbe.getOffsets(this, partition).end();
+        LongFunction<BatchPage> readPage = offset -> waitForResult(
+                "offset " + offset + " of " + partition, source.getLog().readBatches(partition, offset));
+        return Stream.<@Nullable BatchPage>iterate(
+                        readPage.apply(startOffset),
+                        Objects::nonNull,
+                        page -> Objects.requireNonNull(page).nextOffset() < Math.min(endOffset, page.highWatermark())
+                                ? readPage.apply(page.nextOffset())
+                                : null)
+                .flatMap(page -> Objects.requireNonNull(page).batches().stream());
+    }
 
- List<Long> listProducerIds(int task) {
+    List<Long> listProducerIds(int task) {
         return control.getProducerIds(task, source.getIdentity(task).changelogTopicId());
     }
 

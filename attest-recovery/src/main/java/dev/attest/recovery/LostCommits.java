@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.control.HaltCause;
-import dev.attest.log.BatchHeader;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.LostCommitCheck;
 import dev.attest.audit.NamedResultSearch;
@@ -16,9 +14,11 @@ import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.Definition;
+import dev.attest.control.HaltCause;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PatternResultFormat;
 import dev.attest.control.PublishedCommit;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.WriteReceipt;
@@ -147,21 +147,35 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     static boolean mayHaveLaterResults(DamagedLog log, int task) {
         CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
         return hasLaterElection(log, task)
-                || log.streamBatches(new TopicPartition(log.getTopics().getChangelog(), task), last == null ? 0 : last.offset())
-                   .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL).map(BatchHeader::getTransactionId).distinct().count() > (last == null ? 0 : 1);
+                || log.streamBatches(
+                                        new TopicPartition(log.getTopics().getChangelog(), task),
+                                        last == null ? 0 : last.offset())
+                                .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL)
+                                .map(BatchHeader::getTransactionId)
+                                .distinct()
+                                .count()
+                        > (last == null ? 0 : 1);
     }
 
     private static boolean hasLaterElection(DamagedLog log, int task) {
         CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
         long commitOffset = last == null ? 0 : last.offset();
         TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
-        return log.waitForResult("the elections of " + changelog, log.getSource().getLog().findLeaderChanges(changelog, 0, commitOffset)).offsets().stream().anyMatch(election -> election > commitOffset);
+        return log
+                .waitForResult(
+                        "the elections of " + changelog,
+                        log.getSource().getLog().findLeaderChanges(changelog, 0, commitOffset))
+                .offsets()
+                .stream()
+                .anyMatch(election -> election > commitOffset);
     }
 
     /** Like {@link #hasEvidence}, but also true if an output can have lost the evidence together with results. */
     static boolean mayHaveLostCommits(DamagedLog log, int partition) {
-        return hasEvidence(log, partition) || (hasLaterElection(log, partition)
-           && (log.findCause(partition) instanceof HaltCause.LostResults || !log.findLostResults(partition).isEmpty()));
+        return hasEvidence(log, partition)
+                || (hasLaterElection(log, partition)
+                        && (log.findCause(partition) instanceof HaltCause.LostResults
+                                || !log.findLostResults(partition).isEmpty()));
     }
 
     static boolean hasEvidence(DamagedLog log, int partition) {

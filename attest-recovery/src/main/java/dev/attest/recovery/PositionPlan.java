@@ -49,8 +49,7 @@ final class PositionPlan {
         hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                 || LostCommits.mayHaveLostCommits(log, partition)
-                || mayHaveUnauditedLoss()
-  ;
+                || mayHaveUnauditedLoss();
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
         wasMoved = log.hasNote(partition, HaltNote.MOVED);
     }
@@ -107,7 +106,8 @@ final class PositionPlan {
         } else {
             isMoved = true;
         }
-        if (task != null && isFormer && !keepsOffsets) { checkEmptyOutput(task, target.offset(), FormerPositions.getOriginalOffset(position) > 0);
+        if (task != null && isFormer && !keepsOffsets) {
+            checkEmptyOutput(task, target.offset(), FormerPositions.getOriginalOffset(position) > 0);
             if (!replayRecreatedInput(task, position, target)) {
                 moveToOtherTopic(task, position, target);
                 recordFormerResult(
@@ -320,6 +320,22 @@ final class PositionPlan {
                     partition,
                     List.of(new InputRange(input.topic(), input.partition(), position, unread.offset())),
                     "Kafka has deleted that input before the task read it"));
+            int epoch = Objects.requireNonNull(progress.positions().get(input.topic()))
+                    .leaderEpoch();
+            if (epoch >= 0
+                    && log.waitForResult(
+                                            "the elections of " + input,
+                                            log.getSource().getLog().findLeaderChanges(input, Integer.MAX_VALUE, -1))
+                                    .currentEpoch()
+                            > epoch) {
+                log.addImpliedLoss(new Loss(
+                        Loss.Kind.MISSING_RESULTS,
+                        partition,
+                        List.of(),
+                        input
+                                + " has also had an election. If it has lost its end there, the unread records begin before offset "
+                                + position));
+            }
         }
         String finding =
                 "its first unread record in " + input.topic() + " is at offset " + unread.offset() + ", not " + offset;
@@ -376,7 +392,10 @@ final class PositionPlan {
                             + ". Pass --results-match if the old system has written them, or --skip-results to continue without them");
         }
         long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
-        checkEmptyOutput(task, FormerPositions.getOffset(progress, topic), FormerPositions.getOffset(progress, topic) > resultsEnd);
+        checkEmptyOutput(
+                task,
+                FormerPositions.getOffset(progress, topic),
+                FormerPositions.getOffset(progress, topic) > resultsEnd);
         // The audit needs the commits that are lost.
         List<InputRange> gaps = hasDiverged && rewind == null
                 ? task.findGaps(log, handoverEnd).stream()
@@ -445,7 +464,8 @@ final class PositionPlan {
         if (hasDiverged
                 && !policy.isMatchConfirmed()
                 && task.results().findRecord(0) == null
-                && (hadResults || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
+                && (hadResults
+                        || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                         || !log.getTopicId(output)
                                 .equals(Reseed.getIdsBeforeHalt(log, partition).apply(output)))
                 && SummaryReader.hasRecords(log, task.input(), offset, Long.MAX_VALUE)) {

@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.store.CommitPoint;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
@@ -294,8 +293,12 @@ public final class Repin {
                         output + " was recreated, so readers cannot get the results that they had not read"));
             }
             if (LostCommits.mayHaveLaterResults(log, task)) {
-                log.addImpliedLoss(new Loss(Loss.Kind.UNVERIFIED_RESULTS, task, List.of(),
-                        "an election or an aborted transaction follows its last commit, and only the former " + output + " could show that no later result has committed"));
+                log.addImpliedLoss(new Loss(
+                        Loss.Kind.UNVERIFIED_RESULTS,
+                        task,
+                        List.of(),
+                        "an election or an aborted transaction follows its last commit, and only the former " + output
+                                + " could show that no later result has committed"));
             }
         }
     }

@@ -69,7 +69,9 @@ final class ReplayPlanner {
         if (expectation == null) {
             long offset = FormerPositions.getOffset(progress, topic);
             // An input without a position can wait for a cut-over, whose records the order would defer.
- if (!handover.isFinal() || offset < handover.endOffset() || !progress.positions().containsKey(topic)) {
+            if (!handover.isFinal()
+                    || offset < handover.endOffset()
+                    || !progress.positions().containsKey(topic)) {
                 return progress;
             }
             expectation = ReplayExpectation.createEmpty(offset, true);

@@ -1,8 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.audit.LostResults;
 import dev.attest.audit.OutputAudit;
 import dev.attest.control.Agreement;
@@ -10,6 +7,7 @@ import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,25 +85,34 @@ final class ResultRewrite {
 
     private Stream<HaltCause.LostResults> streamFindings() {
         return losses.stream().map(loss -> {
-   var cause = (HaltCause.LostResults) loss.createException(partition).getHaltCause();
-   return hasMoveBack(loss) ? new HaltCause.LostResults(cause.topic(), cause.partition(), cause.startOffset(), List.of(), cause.isProven()) : cause;
- }); }
+            var cause = (HaltCause.LostResults) loss.createException(partition).getHaltCause();
+            return hasMoveBack(loss)
+                    ? new HaltCause.LostResults(
+                            cause.topic(), cause.partition(), cause.startOffset(), List.of(), cause.isProven())
+                    : cause;
+        });
+    }
 
- /** Returns whether a position goes back between the commits of {@code loss}, so that its two ends bound no range. */
- private boolean hasMoveBack(LostResults loss) {
-   AtomicReference<InputProgress> previous = new AtomicReference<>(loss.start());
-   AtomicBoolean isFound = new AtomicBoolean();
-   long startOffset = Math.max(loss.changelogOffset(), log.getSource().getOffsets(partition).start());
-   log.getSource().readCommits(partition, startOffset, 0, ChangelogSource.UnreadableRecords.SKIP, commit -> {
-      InputProgress before = Objects.requireNonNull(previous.get());
-      InputProgress after = commit.record().getHeader().progress();
-      if (!before.equals(loss.end())) {
-         isFound.compareAndSet(false, before.positions().keySet().stream().anyMatch(topic -> FormerPositions.getOffset(after, topic) < FormerPositions.getOffset(before, topic)));
-         previous.set(after);
-      }
-   });
-   return isFound.get();
- }
+    /** Returns whether a position goes back between the commits of {@code loss}, so that its two ends bound no range. */
+    private boolean hasMoveBack(LostResults loss) {
+        AtomicReference<InputProgress> previous = new AtomicReference<>(loss.start());
+        AtomicBoolean isFound = new AtomicBoolean();
+        long startOffset = Math.max(
+                loss.changelogOffset(), log.getSource().getOffsets(partition).start());
+        log.getSource().readCommits(partition, startOffset, 0, ChangelogSource.UnreadableRecords.SKIP, commit -> {
+            InputProgress before = Objects.requireNonNull(previous.get());
+            InputProgress after = commit.record().getHeader().progress();
+            if (!before.equals(loss.end())) {
+                isFound.compareAndSet(
+                        false,
+                        before.positions().keySet().stream()
+                                .anyMatch(topic -> FormerPositions.getOffset(after, topic)
+                                        < FormerPositions.getOffset(before, topic)));
+                previous.set(after);
+            }
+        });
+        return isFound.get();
+    }
 
     /**
      * Returns the rewind after which the task writes everything from the first lost result on, so that readers end with its
@@ -180,7 +189,12 @@ final class ResultRewrite {
 
     private void addRepeats(InputProgress target, ResultPolicy policy) {
         // Readers can have read all results of a former topic.
- TaskResults task = losses.stream().allMatch(loss -> loss.isProven() && OutputPartitionCounts.hasUsedTopic(loss.end(), loss.output().topic(), log.getTopicId(loss.output().topic())))
+        TaskResults task = losses.stream()
+                        .allMatch(loss -> loss.isProven()
+                                && OutputPartitionCounts.hasUsedTopic(
+                                        loss.end(),
+                                        loss.output().topic(),
+                                        log.getTopicId(loss.output().topic())))
                 ? TaskResults.findResults(log, partition, progress)
                 : null;
         boolean isExact = task != null && !task.hasForeignLastResult(log, progress);

@@ -1,9 +1,9 @@
 package dev.attest.audit;
 
-import dev.attest.program.EventTimeState;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
+import dev.attest.program.EventTimeState;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.InputProgress;
 import java.util.List;
@@ -39,13 +39,13 @@ public record LostResults(
     }
 
     /** A task processes the records of a stage beyond its position, which is that of the oldest waiting one. */
- private long getReadEnd(String topic) {
-   EventTimeState state = EventTimeState.findInProgress(end);
-   EventTimeState.Stage stage = state == null ? null : state.stages().get(topic);
-   return stage == null ? 0 : stage.readRange().endOffset();
- }
+    private long getReadEnd(String topic) {
+        EventTimeState state = EventTimeState.findInProgress(end);
+        EventTimeState.Stage stage = state == null ? null : state.stages().get(topic);
+        return stage == null ? 0 : stage.readRange().endOffset();
+    }
 
- /** Returns the exception that halts {@code task}. */
+    /** Returns the exception that halts {@code task}. */
     public LogDamageException createException(int task) {
         List<InputRange> inputs = listInputRanges(task);
         return new LogDamageException(

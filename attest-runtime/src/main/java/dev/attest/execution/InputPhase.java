@@ -73,9 +73,11 @@ public record InputPhase(
     }
 
     /** Returns whether a cut-over has ever started {@code topic}, even if it was recreated since. */
- public static boolean hasPlan(InputProgress progress, String topic) { return readPhases(progress).containsKey(topic); }
+    public static boolean hasPlan(InputProgress progress, String topic) {
+        return readPhases(progress).containsKey(topic);
+    }
 
- /** Returns {@code progress} with this phase for {@code topic}. Committing it requires feature level 4. */
+    /** Returns {@code progress} with this phase for {@code topic}. Committing it requires feature level 4. */
     public InputProgress replaceField(InputProgress progress, String topic) {
         SortedMap<String, InputPhase> phases = new TreeMap<>(readPhases(progress));
         phases.put(topic, this);

@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.Damage.Operation;
@@ -11,6 +10,7 @@ import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.oracle.PrintedLosses;
 import dev.attest.faults.simulation.oracle.ResultOracle;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.plan.RefusalException;
 import dev.attest.runtime.Stall;
 import dev.attest.task.PhaseName;
@@ -307,7 +307,10 @@ final class DamageRun {
     private boolean isHalted(boolean isOverdue) {
         List<WorkerStatus> statuses = fleet.listStatuses();
         boolean hasHaltedCopy = streamTasks().anyMatch(task -> fleet.countCopies(task, PhaseName.HALTED) > 0);
-        return (!statuses.isEmpty() && statuses.stream().allMatch(status -> status.fault() != null && !status.fault().contains(Workload.INJECTED_FAILURE)))
+        return (!statuses.isEmpty()
+                        && statuses.stream()
+                                .allMatch(status -> status.fault() != null
+                                        && !status.fault().contains(Workload.INJECTED_FAILURE)))
                 || (hasHaltedCopy && (isOverdue || hasHaltRecord()))
                 || fleet.hasStall(Stall.Cause.OPEN_OUTPUT_TRANSACTION)
                 || (isOverdue && fleet.hasStall(Stall.Cause.OPEN_INPUT_TRANSACTION))

@@ -144,8 +144,10 @@ public final class Simulation {
         if (scenario.damage() != null && scenario.damage().awaitsCutover()) {
             payments.awaitCutover();
         }
-        if (scenario.damage() != null && random.drawChance(0.5)) { payments.enableResultFormat(); }
- return scenario.damage() != null && random.drawChance(0.5) ? payments.omitImplausibleTimestamps() : payments;
+        if (scenario.damage() != null && random.drawChance(0.5)) {
+            payments.enableResultFormat();
+        }
+        return scenario.damage() != null && random.drawChance(0.5) ? payments.omitImplausibleTimestamps() : payments;
     }
 
     /** Runs to the end and returns what was reached, or throws {@link AssertionError} with the violated property. */

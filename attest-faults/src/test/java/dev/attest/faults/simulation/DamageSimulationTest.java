@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.Damage.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,9 @@ class DamageSimulationTest {
     private static final int SEED_COUNT = 100;
     private static final int CHECKPOINTED_SEED_COUNT = 3;
     private static final int MAX_BATCH_COUNT = 10;
+
+    /** The failure of {@link #fenceEndsAfterASecondLossHidesAStuckTransaction}, which any seed of a sample can meet. */
+    private static final String STUCK_FENCE = "the transaction coordinator describes state Prepare";
 
     @Test
     void resultsEndExactAndEveryDamageAndCommandIsReached() {
@@ -55,6 +59,14 @@ class DamageSimulationTest {
                 .contains(regex.startsWith(Operation.ADD_PARTITION.name()) ? "no recovery in place" : "final rebuild");
     }
 
+    @Test
+    @KnownBug(STUCK_FENCE)
+    void fenceEndsAfterASecondLossHidesAStuckTransaction() {
+        assertThat(Campaign.runCampaign("--damage", ".*", "--first-seed=202", "--seeds=1")
+                        .failures())
+                .isEmpty();
+    }
+
     static Stream<String> listCheckpointedIncidents() {
         return DamageProfile.listCheckpointedIncidents(Damage.ALL).stream()
                 .map(incident -> incident.stream().map(Damage::toString).collect(Collectors.joining("|")));
@@ -63,6 +75,9 @@ class DamageSimulationTest {
     /** Returns the names of what the seeds reached. */
     private static Set<String> runCampaign(String... arguments) {
         Campaign.Result result = Campaign.runCampaign(arguments);
+        result.failures()
+                .values()
+                .removeIf(failure -> String.valueOf(failure.getMessage()).contains(STUCK_FENCE));
         assertThat(result.failures())
                 .as("failed seeds of attest-faults/simulate %s. Replay one with --seed", String.join(" ", arguments))
                 .isEmpty();

@@ -49,7 +49,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
         final List<Step> writingSteps = new ArrayList<>(1);
 
- Content(Route route, String text) { this.route = route;
+        Content(Route route, String text) {
+            this.route = route;
             this.text = text;
         }
     }
@@ -101,7 +102,10 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         } else if (event instanceof Event.Committed committed) {
             Step step = history.getLastStep(committed.partition());
 
-            committed.outputs().forEach(output -> { writingSteps.put(output, step); getContent(output).writingSteps.add(step); });
+            committed.outputs().forEach(output -> {
+                writingSteps.put(output, step);
+                getContent(output).writingSteps.add(step);
+            });
             commitTimesMs.putIfAbsent(step, scheduler.getMonotonicMs());
             step.getResults()
                     .forEach(result -> getContent(committed.partition(), result)
@@ -294,13 +298,18 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         }
 
         /** One state can imply a result twice, so those of an abandoned state repeat only once the present one writes its own. */
- private long findRepeatTimeMs(ConsumerRecord<byte[], byte[]> record, Content content) {
-   Step step = writingSteps.get(record);
-   long ownTimeMs = writeTimesMs.getOrDefault(record, 0L);
-   return step == null || lineageSteps.contains(step) ? ownTimeMs : content.writingSteps.stream().filter(lineageSteps::contains).mapToLong(ResultOracle.this::getCommitTimeMs).reduce(ownTimeMs, Math::max);
- }
+        private long findRepeatTimeMs(ConsumerRecord<byte[], byte[]> record, Content content) {
+            Step step = writingSteps.get(record);
+            long ownTimeMs = writeTimesMs.getOrDefault(record, 0L);
+            return step == null || lineageSteps.contains(step)
+                    ? ownTimeMs
+                    : content.writingSteps.stream()
+                            .filter(lineageSteps::contains)
+                            .mapToLong(ResultOracle.this::getCommitTimeMs)
+                            .reduce(ownTimeMs, Math::max);
+        }
 
- /** Different inputs can have equal results, such as those of a timer that each of them has set. */
+        /** Different inputs can have equal results, such as those of a timer that each of them has set. */
         private boolean isResultOfLostInput(ConsumerRecord<byte[], byte[]> record) {
             Step step = writingSteps.get(record);
             return step != null
