@@ -3,6 +3,8 @@ package dev.attest.faults.library;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.config.AttestConfig;
+import dev.attest.control.FirstStartOptions;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.harness.cluster.BrokerOptions;
@@ -12,6 +14,7 @@ import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,8 +65,28 @@ final class MigratingApplication implements AutoCloseable {
             command.add("--output=" + job.getOutputTopic());
         }
         command.add("--state-directory=" + job.getStateDirectory(0));
+        if (isOriginalStart(command)) {
+            command.add("--config=" + writeSharingConfig());
+        }
         worker = cluster.startProcess(
                 job.getApplicationId() + "-" + startCount++, command, Map.of("JAVA_OPTS", "-XX:TieredStopAtLevel=1"));
+    }
+
+    /** To save time, tests start a successor together with the original application, whose first start could refuse it. */
+    private boolean isOriginalStart(List<String> command) {
+        return startCount == 0
+                && inputTopic.equals(job.getInputTopic())
+                && command.stream().noneMatch(option -> option.matches("--(config|await-cutover|start-from-group).*"));
+    }
+
+    private Path writeSharingConfig() {
+        try {
+            return Files.writeString(
+                    directory.resolve(job.getApplicationId() + "-sharing.properties"),
+                    AttestConfig.TOPICS_SHARED_WITH + "=" + FirstStartOptions.ANY_APPLICATION);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Waits until the application's consumer group has {@code offset} in partition 0 of the input. */
