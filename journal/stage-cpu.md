@@ -37,3 +37,14 @@ Alternating runs could not show a gain: the new build first took 10.4 µs and th
 The unordered job's task thread took 9.7 to 12.3 s. A profile with `-XX:+DebugNonSafepoints` between the two sets of changes was flat: no line of the ordering had over 2% of the task thread. The largest entries are common to both jobs: the first read of a fetched record (11%), and `PackedRecords.countByPartition` (12%), which creates a span for each record of a repartitioned output.
 
 Three default runs of that build (8284aa61) at a load average of 55 to 90 gave, unordered and ordered, 4.6 and 5.6, 2.2 and 8.8, 3.0 and 5.4 µs for one stage, and 6.4 and 11.8, 3.8 and 6.7, 4.7 and 8.7 for two. The ratio of the medians is 1.9 for both, so the target is missed there.
+
+## On an idle machine
+
+The long waits above came from the load: idle, they were 277 and 378 ms. CPU time for each record in µs, unordered and ordered, in three alternating runs:
+
+| Stages | Before the second round | After it |
+| --- | --- | --- |
+| 1 | 3.06, 3.84; 2.98, 3.87; 2.14, 3.36 | 1.89, 3.26; 1.72, 3.55; 1.71, 4.22 |
+| 2 | 3.17, 4.86; 3.01, 6.20; 3.09, 4.98 | 3.03, 5.38; 2.38, 4.16; 2.53, 6.34 |
+
+The second round made the unordered job faster, and shows no gain for the ordered one beyond the noise. So the ratio of the medians got worse: from 1.3 and 1.6 to 2.1 for both.
