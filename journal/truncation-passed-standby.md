@@ -16,7 +16,9 @@
 
 **Limits.** A standby that does not respond, has no peer port or runs 0.2.0 defers nothing.
 
-**Not fixed.** Some runs with memtables of 200 bytes and a slow disk still exceed the timeout, among them 400004923 on 6091e0f1 with these fixes. Its standby is no longer wiped. It loses 140 s to two corrupt transfers, and then replays 2.6 commits per second while the owner adds 2.3. Both 400004923 and 500003795 fail on 1a01c629 too; in the latter, a standby replays 1.0 commits per second against 1.3, and nothing is wiped after 150 s. The timeouts are unchanged. `SlowDiskStandbyTest` is the `@KnownBug` test. Both disks are equally slow and every transfer is corrupt, so the standby replays about 9 offsets per second while the owner adds 8. It catches up at once with intact transfers, and by replay after the load stops.
+**Not fixed at first.** Some runs with memtables of 200 bytes and a slow disk still exceed the timeout, among them 400004923 on 6091e0f1 with these fixes. Its standby is no longer wiped. It loses 140 s to two corrupt transfers, and then replays 2.6 commits per second while the owner adds 2.3. Both 400004923 and 500003795 fail on 1a01c629 too; in the latter, a standby replays 1.0 commits per second against 1.3, and nothing is wiped after 150 s. The timeouts are unchanged. `SlowDiskStandbyTest` showed it. Both disks are equally slow and every transfer is corrupt, so the standby replays about 9 offsets per second while the owner adds 8. It catches up at once with intact transfers, and by replay after the load stops.
+
+**Fixed later.** The factor of two was a wrong guess at the owner's lead: a store below its limit accepts a commit of any size, so an owner's flush can hold far more than its limit. No constant is safe. A standby now accepts twice the size of its last flush, up to 256 MiB and within the memory budget. Its flushes grow for as long as they limit its replay, and shrink as soon as they do not. `SlowDiskStandbyTest` passes unchanged. The seeds named here were not replayed, because the simulation has changed since. A disk whose *bandwidth* is below the owner's write rate cannot hold a standby under any policy.
 
 **Withdrawn.** A wipe resets the backoff of transfers, which helped to keep the loop alive. Keeping the backoff changed the result of no directed test.
 

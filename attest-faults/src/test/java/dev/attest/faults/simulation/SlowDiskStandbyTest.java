@@ -2,7 +2,6 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.peer.PeerService;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.task.PhaseName;
@@ -38,7 +37,6 @@ class SlowDiskStandbyTest extends LoadedFleetTestBase {
     }
 
     @Test
-    @KnownBug("catch-up under load")
     void standbyCatchesUpUnderLoadByReplay() {
         startStandby((service, response) -> {
             if (service == PeerService.FILE) {

@@ -30,6 +30,14 @@ final class CheckpointPolicy implements AutoCloseable {
     /** A small memtable is flushed at this multiple of its share of the free memory, so the largest go first. */
     private static final int FREE_SHARE_FACTOR = 8;
 
+    /** An owner, and at first a standby, accepts this many times {@link StoreOptions#memtableBytes} during a flush. */
+    private static final int OWNER_LIMIT_FACTOR = 2;
+
+    private static final int STANDBY_LIMIT_FACTOR = 4;
+
+    /** A larger flush gains nothing, because the disk's bandwidth limits it and not its syncs. */
+    private static final long MAX_GROWN_LIMIT_BYTES = 256L << 20;
+
     private static final long UNSET = Long.MIN_VALUE;
 
     private final StoreOptions options;
@@ -37,6 +45,7 @@ final class CheckpointPolicy implements AutoCloseable {
     private final MemoryAccount account;
     private final long intervalMs;
     private long nextIntervalMs;
+    private long standbyLimitBytes;
     private long activeBytes;
     private long frozenBytes;
     private long changelogBytes;
@@ -48,6 +57,7 @@ final class CheckpointPolicy implements AutoCloseable {
         this.options = options;
         this.pool = pool;
         account = pool.openAccount();
+        standbyLimitBytes = STANDBY_LIMIT_FACTOR * options.memtableBytes();
         // Tasks that start together must not checkpoint together.
         long jitterMs = random.nextLong(options.checkpointIntervalMs() / 4 + 1);
         intervalMs = options.checkpointIntervalMs() - jitterMs;
@@ -106,14 +116,17 @@ final class CheckpointPolicy implements AutoCloseable {
     }
 
     /** True only while a checkpoint is due or running, so that it always ends. */
-    /** A standby's flushes can be twice as large, so that it catches up with an owner whose flushes limit its commits. */
     boolean isBackpressured(CopyRole role) {
-        int memtableCount = role == CopyRole.STANDBY ? 4 : 2;
-        return activeBytes >= memtableCount * options.memtableBytes() || account.getExcessBytes() > 0;
+        long limitBytes = role == CopyRole.STANDBY ? standbyLimitBytes : OWNER_LIMIT_FACTOR * options.memtableBytes();
+        return activeBytes >= limitBytes || account.getExcessBytes() > 0;
     }
 
     void recordFreeze() {
         nextIntervalMs = intervalMs;
+        // A standby's flushes double for as long as they limit its replay, so that it overtakes an owner on an equal
+        // disk.
+        standbyLimitBytes = Math.max(
+                STANDBY_LIMIT_FACTOR * options.memtableBytes(), Math.min(MAX_GROWN_LIMIT_BYTES, 2 * activeBytes));
         frozenBytes = activeBytes;
         activeBytes = 0;
         changelogBytes = 0;

@@ -75,6 +75,24 @@ class CheckpointPolicyTest {
     }
 
     @Test
+    void standbyAcceptsTwiceItsLastFlush() {
+        CheckpointPolicy policy = policies.get(0);
+        flushMemtable(policy, 4 * OPTIONS.memtableBytes());
+        policy.recordCommit(100, 8 * OPTIONS.memtableBytes() - 1);
+        assertThat(policy.isBackpressured(CopyRole.STANDBY)).isFalse();
+
+        flushMemtable(policy, OPTIONS.memtableBytes());
+        policy.recordCommit(100, 4 * OPTIONS.memtableBytes());
+        assertThat(policy.isBackpressured(CopyRole.STANDBY)).isTrue();
+    }
+
+    private static void flushMemtable(CheckpointPolicy policy, long memtableBytes) {
+        policy.recordCommit(100, memtableBytes);
+        policy.recordFreeze();
+        policy.recordFlush();
+    }
+
+    @Test
     void everyBackpressuredTaskHasACheckpointDue() {
         policies.forEach(policy -> policy.recordCommit(100, SHARE_BYTES + 1));
 
