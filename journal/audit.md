@@ -49,6 +49,7 @@ A power loss can remove a session from the changelog, the control topic, the con
 | The limit of 2^24 offsets | An anchor for every shared partition, from one lookup for each worker. Idle tasks and failing processors renew it, so a healthy search covers a round and the downtime |
 | The first commits after `recover` | The command records the outputs' ends in its commit, its baseline and a checkpoint. They were empty, and the owner's own record could be lost with its commits |
 | Every record after the identity is lost | If the control topic has had an election since that record, the search starts at offset 0 |
+| The output has deleted the range to search | The task halts, as for results that expire unaudited. An idle task renews its checkpoint after 10 minutes, and a stopping one always. Stages are exempt |
 | The output reuses offsets below the anchor | The search starts at the end of the anchor's epoch, if that is lower |
 
 | Option | Outcome |
@@ -72,4 +73,4 @@ Both cases need the loss of commits that no disk has, and of their group offsets
 
 ## Open
 
-- Results that expire before any audit halt the task if an election came between, even a clean one. A stopping worker therefore audits once more.
+- Results that expire before any audit halt the task if an election of the output or of the changelog came between, even a clean one. So do other producers' records that were written and deleted while the task was down. A stopping worker therefore audits once more.

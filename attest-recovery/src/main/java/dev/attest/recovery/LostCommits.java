@@ -116,7 +116,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 "the write receipt of task " + partition, () -> check.pollReceipt(groupOffsets, changelogId));
         LostCommits evidence = new LostCommits(
                 getMessage(
-                        check.findOutputEvidence() != null ? check.findOutputEvidence() : check.findSharedEvidence()),
+                        check.findOutputEvidence() != null ? check.findOutputEvidence() : check.findIndirectEvidence()),
                 getMessage(check.findGroupEvidence(groupOffsets, changelogId)));
         // A running owner can have committed meanwhile.
         return evidence.describeLoss() == null

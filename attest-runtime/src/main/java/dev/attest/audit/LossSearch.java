@@ -110,7 +110,7 @@ final class LossSearch {
                                     0,
                                     lossEnd < 0 ? history.endOffset : lossEnd,
                                     span.epochEnd(),
-                                    /* isContradicted= */ true);
+                                    /* isContradicted= */ !isLossUnbounded);
                         }
                         return completedFuture(false);
                     }
@@ -169,7 +169,7 @@ final class LossSearch {
         // Once the search has found a loss, an election at the log start can also have lost what looks deleted.
         if (isDeleted
                 && (lossEnd < 0 || span.epochEnd() > logStart)
-                && (!requiresProof
+                && ((!requiresProof && transaction.getAuditedEpochs() == null)
                         || !intactProducerIds.isEmpty()
                         || (span.endOffset() <= span.epochEnd() && span.epochEnd() > logStart))) {
             return addIntactProducer(transaction.id.producerId(), span);

@@ -2,6 +2,7 @@ package dev.attest.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.attest.audit.PartitionMonitor.PartitionRange;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.OutputHeader;
@@ -41,7 +42,7 @@ public final class LostCommitCheck {
     private final boolean lacksFirstBaseline;
     private final List<CompletableFuture<Optional<LogDamageException>>> searches = new ArrayList<>();
     private final List<WriteReceipt.Append> lostAppends = new ArrayList<>();
-    private CompletableFuture<Optional<LogDamageException>> sharedSearch = completedFuture(Optional.empty());
+    private final List<CompletableFuture<Optional<LogDamageException>>> lastSearches = new ArrayList<>();
     private @Nullable WriteReceipt receipt;
     private @Nullable CompletableFuture<?> receiptCheck;
 
@@ -160,6 +161,9 @@ public final class LostCommitCheck {
                     .thenCompose(orphan -> orphan.isPresent()
                             ? completedFuture(orphan.map(trace -> createException(partition, trace)))
                             : findNamedOrphan(named)));
+            if (!lacksFirstBaseline) {
+                lastSearches.add(scope.findExpiredRange(partition, startOffset));
+            }
         }
     }
 
@@ -174,17 +178,30 @@ public final class LostCommitCheck {
                 && !topics.isEmpty()
                 && scope.control().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             NamedResultSearch named = new NamedResultSearch(scope);
-            sharedSearch = SharedOrphanSearch.findOrphan(scope, named, topics)
-                    .thenCompose(orphan -> findNamedOrphan(named)
-                            .thenApply(own -> own.or(() ->
-                                    orphan.map(found -> createLoss(describeResults(found.getKey(), found.getValue())
-                                            + ", unless they are those of another task")))));
+            lastSearches.add(
+                    0,
+                    SharedOrphanSearch.findOrphan(scope, named, topics)
+                            .thenCompose(orphan -> findNamedOrphan(named)
+                                    .thenApply(own -> own.or(() -> orphan.filter(found -> !named.excludesTask())
+                                            .map(found -> createLoss(describeResults(found.getKey(), found.getValue())
+                                                    + ", unless they are those of another task"))))));
+            topics.stream()
+                    .flatMap(topic ->
+                            PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
+                    .forEach(output -> lastSearches.add(scope.findExpiredRange(output, /* baselineOffset= */ -1)));
         }
     }
 
-    /** Returns the finding of that search, or null, once it has ended. */
-    public @Nullable LogDamageException findSharedEvidence() {
-        return sharedSearch.join().orElse(null);
+    /** Returns the finding in shared outputs or of expired offsets, or null, once the searches have ended. */
+    public @Nullable LogDamageException findIndirectEvidence() {
+        return findFirst(lastSearches);
+    }
+
+    private static @Nullable LogDamageException findFirst(List<CompletableFuture<Optional<LogDamageException>>> ended) {
+        return ended.stream()
+                .flatMap(search -> search.join().stream())
+                .findFirst()
+                .orElse(null);
     }
 
     private CompletableFuture<Optional<LogDamageException>> findNamedOrphan(NamedResultSearch named) {
@@ -207,15 +224,13 @@ public final class LostCommitCheck {
 
     /** Returns whether all searches have ended. */
     public boolean pollSearches() {
-        return searches.stream().allMatch(reader::poll) && reader.poll(sharedSearch);
+        return searches.stream().allMatch(reader::poll)
+                && reader.poll(CompletableFuture.allOf(lastSearches.toArray(CompletableFuture<?>[]::new)));
     }
 
     /** Returns the finding of a result whose commit the changelog lacks, or null, once the searches have ended. */
     public @Nullable LogDamageException findOutputEvidence() {
-        return searches.stream()
-                .flatMap(search -> search.join().stream())
-                .findFirst()
-                .orElse(null);
+        return findFirst(searches);
     }
 
     private LogDamageException createLoss(String loss) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NamedResultSearch {
     /** {@code startOffsets} has, by topic, the first input offset whose result only the task can write. */
-    public record Inputs(ResultFormat format, Map<String, Long> startOffsets) {
+    public record Inputs(ResultFormat format, Map<String, Long> startOffsets, boolean isComplete) {
         /** Omits each of {@code topics} for which another system can still write results. */
         public static Inputs create(
                 ResultFormat format, Collection<String> topics, InputProgress progress, boolean hasHeldInput) {
@@ -42,7 +42,7 @@ public final class NamedResultSearch {
                             topic, Math.max(handover.endOffset(), StageOffsets.getProcessedOffset(progress, topic)));
                 }
             }
-            return new Inputs(format, startOffsets);
+            return new Inputs(format, startOffsets, startOffsets.size() == topics.size());
         }
     }
 
@@ -55,6 +55,7 @@ public final class NamedResultSearch {
     private final Map<Map.Entry<Long, String>, Suspect> suspects = new LinkedHashMap<>();
 
     private final long commitOffset;
+    private boolean hasSkippedRange;
 
     /** It finds nothing without {@link OrphanScope#inputs}, or without an election. */
     NamedResultSearch(OrphanScope scope) {
@@ -66,6 +67,7 @@ public final class NamedResultSearch {
     /** Runs {@link OrphanResultSearch#scanTransactions}. {@code isBounded} states that {@code range} has no result from before a reset. */
     CompletableFuture<Void> scanTransactions(
             TopicPartition output, OffsetRange range, boolean isBounded, Consumer<Trace> consumer) {
+        hasSkippedRange |= !isBounded;
         Map<TransactionId, Map<String, Suspect>> undecided = new HashMap<>();
         return history.readTransactions(commitOffset)
                 .thenCompose(tail -> OrphanResultSearch.scanTransactions(
@@ -108,6 +110,11 @@ public final class NamedResultSearch {
                 }
             });
         }
+    }
+
+    /** Returns whether the scans show that every orphan is another task's. */
+    boolean excludesTask() {
+        return inputs != null && inputs.isComplete() && !hasSkippedRange && suspects.isEmpty();
     }
 
     /** Gives a scanned result that matches the input record which it names. */

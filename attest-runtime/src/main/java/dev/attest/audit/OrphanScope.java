@@ -1,9 +1,15 @@
 package dev.attest.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlView;
+import dev.attest.control.HaltCause;
 import dev.attest.log.LogDescription;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.FeatureLevel;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +71,43 @@ public record OrphanScope(
     /** Returns whether the task can have written results although neither the changelog nor the control topic shows it. */
     boolean mayLackAllRecords() {
         return hasElection() && control.hasElectionSinceIdentity();
+    }
+
+    /**
+     * Gives a finding if Kafka has deleted offsets of {@code output} that can have had results of lost commits. A stage is exempt,
+     * because its own task deletes what it has processed.
+     *
+     * @param baselineOffset at or below those results, or -1 if only a checkpoint bounds them
+     */
+    CompletableFuture<Optional<LogDamageException>> findExpiredRange(TopicPartition output, long baselineOffset) {
+        if (!hasElection() || !control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+            return completedFuture(Optional.empty());
+        }
+        return history.findCheckpoint()
+                .thenCombine(
+                        history.reader.sendRequest("list the offsets of " + output, log -> log.getOffsets(output)),
+                        (checkpoint, offsets) -> {
+                            long start = Math.max(
+                                    baselineOffset,
+                                    checkpoint
+                                            .map(found ->
+                                                    found.findAnchor(output).highWatermark())
+                                            .orElse(-1L));
+                            boolean isExempt = checkpoint
+                                    .map(found -> found.streamOutputs(output.topic())
+                                            .anyMatch(AuditCheckpoint.Output::isManaged))
+                                    .orElseGet(
+                                            () -> history.findOldCommitOffset().isPresent());
+                            return isExempt || start < 0 || start >= offsets.start()
+                                    ? Optional.empty()
+                                    : Optional.of(
+                                            new LogDamageException(
+                                                    new HaltCause.LostCommits(),
+                                                    history.changelog
+                                                            + " has had a leader election, and Kafka has deleted "
+                                                            + output + " from offset " + start
+                                                            + " before that was audited, so it can have lost commits whose results were there"));
+                        });
     }
 
     /** The records that attribute a producer ID can be lost with the commits, so one that Kafka has forgotten counts too. */

@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Audits the results of one task in all its output partitions, from its last {@link AuditCheckpoint} on. */
@@ -166,9 +167,13 @@ public final class OutputAudit {
                         .thenAccept(found -> found.ifPresent(anchors -> ends.put(topic, anchors))));
     }
 
+    /** Returns a number that grows with each tracked partition, and with those of {@code topics}. */
     long sumEnds(List<String> topics) {
-        return topics.stream()
-                .flatMap(topic -> ends.getOrDefault(topic, Map.of()).values().stream())
+        return Stream.concat(
+                        topics.stream().flatMap(topic -> ends.getOrDefault(topic, Map.of()).values().stream()),
+                        partitions.entrySet().stream()
+                                .filter(entry -> !topics.contains(entry.getKey().topic()))
+                                .map(entry -> entry.getValue().getAnchor()))
                 .mapToLong(Anchor::highWatermark)
                 .sum();
     }

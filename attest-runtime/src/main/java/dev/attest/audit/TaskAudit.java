@@ -51,6 +51,9 @@ public final class TaskAudit {
     /** An idle task appends a checkpoint after this many offsets of shared outputs, which bounds their search. */
     private static final long MAX_IDLE_OFFSET_COUNT = 1 << 22;
 
+    /** It also does so this long after the last one if any output has grown, so that those offsets can expire. */
+    private static final long MAX_IDLE_INTERVAL_MS = 600_000;
+
     private static final long RETRY_DELAY_MS = 5_000;
     /** A partition that has lost its tail may never reach the end that it reported. */
     static final long PROGRESS_TIMEOUT_MS = 30_000;
@@ -94,6 +97,7 @@ public final class TaskAudit {
     private @Nullable CommitPoint auditedCommit;
     private long nextRoundMs;
     private long checkpointEndSum;
+    private long renewalMs;
     private long sealedCount;
     private long confirmedCount;
 
@@ -259,10 +263,8 @@ public final class TaskAudit {
     /** Starts a last round for a task that stops, so that its results can expire before it runs again. */
     public void startFinalRound() {
         round = null;
-        if (sealedCount == confirmedCount
-                && (changelogEnd > Math.max(barrierOffset, checkpointPosition)
-                        || (checkpointPosition < 0 && !sharedTopics.isEmpty()))
-                && getCommitHeader() != null) {
+        if (sealedCount == confirmedCount && getCommitHeader() != null) {
+            renewalMs = Long.MIN_VALUE;
             startRound(Clock.computeNextTickMs(scheduling.getNowMs() + FINAL_MARKER_DELAY_MS, FINAL_MARKER_DELAY_MS));
         }
     }
@@ -341,7 +343,8 @@ public final class TaskAudit {
         AuditedEpochs previous = epochs;
         updateEpochs(hashAuditedEpochs());
         long endSum = outputs.sumEnds(sharedTopics);
-        if (!epochs.equals(previous) || endSum - checkpointEndSum > MAX_IDLE_OFFSET_COUNT) {
+        if (!epochs.equals(previous)
+                || endSum - checkpointEndSum > (scheduling.getNowMs() < renewalMs ? MAX_IDLE_OFFSET_COUNT : 0)) {
             checkpointPosition = -1;
         }
         if (checkpointPosition == history.endOffset || !context.hasCheckpoints()) {
@@ -352,6 +355,7 @@ public final class TaskAudit {
                     position.ifPresent(stored -> {
                         checkpointPosition = stored;
                         checkpointEndSum = endSum;
+                        renewalMs = scheduling.getNowMs() + MAX_IDLE_INTERVAL_MS;
                         outputs.recordCheckpoint();
                     });
                     return position.isPresent();

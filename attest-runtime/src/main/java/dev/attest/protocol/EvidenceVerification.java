@@ -238,7 +238,7 @@ public final class EvidenceVerification {
                     return Status.PENDING;
                 }
                 // An operator can accept this finding only after any lost results.
-                finding = check.findSharedEvidence();
+                finding = check.findIndirectEvidence();
             }
             if (finding == null) {
                 hasEnded = true;

@@ -162,6 +162,24 @@ class OrphanResultTest extends LoadedFleetTestBase {
         assertThat(countResults()).isEqualTo(resultCount);
     }
 
+    @Test
+    void namedResultsHaltOnlyTheirOwnTask() {
+        areIdsHidden = true;
+        startAndStopWorker(3);
+        long changelogEnd = getChangelog(0).getOffsets().end();
+        producer.appendTo(0);
+        fleet.machines().get(0).setEnabled(true);
+        stopWorkerAfter(5_000);
+        getChangelog(0).truncateTo(changelogEnd);
+        getChangelog(1).electLeader();
+        int resultCount = countResults();
+
+        producer.appendToAll();
+        runWorker();
+
+        assertThat(countResults()).isEqualTo(resultCount + 1);
+    }
+
     private void startAndStopWorker(int partitionCount) {
         outputPartitionCount = partitionCount;
         startWorkers(1, 0, TASKS.size(), 5_000);

@@ -250,6 +250,59 @@ class OutputAuditTest extends LoadedFleetTestBase {
         assertAllTasksRun();
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 10000", "2, 10130", "2, 10470", "3, 10000", "3, 10260", "3, 10710"})
+    void outputsOfAStoppedWorkerCanExpireAcrossAChangelogElection(int partitionCount, long durationMs) {
+        outputPartitionCount = partitionCount;
+        startWorkers(1, 0, AUDITED_TASK_COUNT, durationMs);
+        fleet.machines().get(0).setEnabled(false);
+        fleet.machines().get(0).getProcess().requestStop();
+        runFor(60_000);
+        getChangelog().electLeader();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+        setWorkerEnabled(true);
+
+        assertAllTasksRun();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void expiredResultsOfLostCommitsHaltTheTask(int partitionCount) {
+        outputPartitionCount = partitionCount;
+        startIdleWorker();
+        runFor(ROUND_DURATION_MS);
+        long changelogEnd = getChangelog().getOffsets().end();
+        produceFor(2_000);
+        setWorkerEnabled(false);
+        getChangelog().truncateTo(changelogEnd);
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        environment.cluster().getGroupOffsets().clear();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+        setWorkerEnabled(true);
+        runFor(20_000);
+
+        assertThat(readLastHaltReason()).contains("can have lost commits");
+    }
+
+    @Test
+    void lossBeforeTheFirstCheckpointHaltsAfterTheOutputHasExpired() {
+        startWorkers(1, 0, AUDITED_TASK_COUNT, 0);
+        assertThat(scheduler.runUntil(() -> !getOutput().readCommitted(0).isEmpty(), 60_000))
+                .isTrue();
+        long lossOffset = getOutput().getLastStableOffset();
+        assertThat(scheduler.runUntil(
+                        () -> !getOutput().readCommitted(lossOffset).isEmpty(), 60_000))
+                .isTrue();
+        setWorkerEnabled(false);
+        assertThat(countCheckpoints()).isZero();
+        getOutput().truncateTo(lossOffset);
+        getOutput().deleteBefore(lossOffset);
+        setWorkerEnabled(true);
+        runFor(2 * ROUND_DURATION_MS);
+
+        assertThat(readLastHaltReason()).contains(getOutput().getName().toString(), "They are those of offsets");
+    }
+
     @Test
     void acceptedLossHaltsNoMoreAndALaterOneDoes() {
         startIdleWorker();

@@ -20,7 +20,9 @@ public final class HaltNamesTheDamage implements Invariant {
                     () -> "the control topic is intact");
         } else if (event instanceof Event.ControlAppended appended
                 && appended.record() instanceof ControlRecord.Halt halt) {
-            String regex = getKindRegex(halt.cause());
+            // Such a halt follows an election without a loss too, and says so.
+            String regex = getKindRegex(halt.cause())
+                    + (halt.reason().contains("can have lost commits") ? "|TRIM_OUTPUT" : "");
             Invariant.require(
                     damageKinds.stream().anyMatch(kind -> kind.matches(regex)), () -> "no damage matches " + regex);
         }

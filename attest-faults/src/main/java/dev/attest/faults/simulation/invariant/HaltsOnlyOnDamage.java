@@ -19,13 +19,20 @@ public final class HaltsOnlyOnDamage implements Invariant {
             damagedPartitions.clear();
         } else if (event instanceof Event.ControlAppended appended
                 && appended.record() instanceof ControlRecord.Halt halt) {
-            Invariant.require(damagedPartitions.contains(halt.partition()), () -> "the log is intact");
+            Invariant.require(isExplained(halt.partition(), halt.reason()), () -> "the log is intact");
         } else if (event instanceof Event.VerdictGiven given && given.verdict().kind() == Verdict.Kind.HALT) {
             Invariant.require(
                     given.hasHadDiskFault()
                             || given.verdict().reason().contains(Workload.INJECTED_FAILURE)
-                            || damagedPartitions.contains(given.copy().partition()),
+                            || isExplained(
+                                    given.copy().partition(), given.verdict().reason()),
                     () -> "the log and the disk are intact");
         }
+    }
+
+    /** The search of a shared output cannot tell which task has lost a commit. */
+    private boolean isExplained(int partition, String reason) {
+        return damagedPartitions.contains(partition)
+                || (!damagedPartitions.isEmpty() && reason.contains("unless they are those of another task"));
     }
 }
