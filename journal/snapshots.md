@@ -68,7 +68,21 @@ Times first ordered the snapshots of two changelogs. A simulated worker whose cl
 
 I first let a job with a repartition stage restore too, behind the plan's acceptance. In 4 of 360 simulated runs with damage, the orders job then made calls at other stream times than its specification, which no plan had printed. It is now refused.
 
+A model tester found that the workers deleted processed imports after the truncation delay, which a restore then could not replay. The import topic is now truncated only behind both snapshots of the catalog. An entry has no input positions, so the owner remembers a commit, and waits until no snapshot precedes it.
+
 The state still passes through the changelog, written by one process. A commit that only names the old snapshot would let the workers load it in parallel, but the manifest names the former topic ID and offsets, and the new changelog lacks the commit that proves it. That is not built.
+
+## Cost
+
+One task took 200 payments a second for 200 simulated hours, without brokers, with a directory store on a busy machine. Hours 169 to 200 had a snapshot each, of 2.7 to 3.2 GB.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| Upload for 16 MB of new state | 67 MB on average, or 4.2 times: 17 to 584 MB, as merges rewrite runs | 4 times |
+| CPU time of an upload | 0.76 s on average, beside 3.4 s for the store's writes and merges alone | 10% of a worker's, which was not measured |
+| Load with verification, beside a plain copy | 14.1, 13.2 and 12.4 s, beside 8.3, 8.0 and 3.9 s | half the speed |
+
+These 32 hours are less than one cycle of merges and expiry. The p99 was not measured.
 
 ## S3
 

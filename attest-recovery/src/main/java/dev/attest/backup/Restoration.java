@@ -143,7 +143,8 @@ public final class Restoration {
             }
         }
         throw new RefusalException(
-                "tasks have halted again after " + MAX_ROUND_COUNT + " resumes. 'attest recover' prints their halts");
+                "tasks have halted again after " + MAX_ROUND_COUNT + " resumes. 'attest recover' prints their halts."
+                        + " If a replay differs, 'attest recover resume --repeat-results' continues without the comparison");
     }
 
     /** Returns true once all tasks are live, and false if a halt is published. */

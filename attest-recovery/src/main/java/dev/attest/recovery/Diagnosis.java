@@ -40,6 +40,7 @@ public final class Diagnosis {
         if (halted.isEmpty() && changes.isEmpty()) {
             log.printLine("No halt is published, and the topics match the identity records.");
             log.printLine("A disk or a processor can still halt one copy: 'attest status' shows those halts.");
+            log.printLine("If it shows a task that cannot load its snapshots, see 'attest restore'.");
         }
         return !halted.isEmpty() || !changes.isEmpty();
     }

@@ -6,6 +6,7 @@ import dev.attest.log.Topics;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.SnapshotCatalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -56,6 +57,11 @@ public final class Truncator {
     private long scannedOffset;
     /** The result of {@link #limit} at the request of {@link #checkTicket}. */
     private long permittedOffset;
+
+    /** An offset that every snapshot of the catalog has passed. */
+    private long coveredOffset;
+    /** The commit whose offset becomes {@link #coveredOffset} once no snapshot of the catalog precedes it. */
+    private @Nullable CommitHeader uncoveredCommit;
 
     private Truncator(
             TopicPartition partition,
@@ -150,10 +156,12 @@ public final class Truncator {
             samples.clear();
             sampledOffset = 0;
             dueOffset = 0;
+            coveredOffset = 0;
+            uncoveredCommit = null;
             scanTicket = -1;
             checkTicket = -1;
         }
-        long maxOffset = isChangelog ? Math.min(dueOffset, auditedOffset) : dueOffset;
+        long maxOffset = isChangelog ? Math.min(dueOffset, auditedOffset) : limitToSnapshots(lastCommit);
         if (maxOffset == 0 || (maxOffset < dueOffset && maxOffset <= requestedOffset)) {
             return;
         }
@@ -179,6 +187,23 @@ public final class Truncator {
             scanTicket = -1;
             checkTicket = -1;
         }
+    }
+
+    /** Returns the due offset, but keeps the input that a restore from the catalog's snapshots replays. No job with a stage is restored. */
+    private long limitToSnapshots(CommitHeader lastCommit) {
+        SnapshotCatalog catalog =
+                isOutput || dueOffset <= coveredOffset ? null : SnapshotCatalog.fromCommit(lastCommit);
+        if (catalog == null) {
+            return dueOffset;
+        }
+        if (uncoveredCommit == null) {
+            uncoveredCommit = lastCommit;
+        } else if (!catalog.snapshots().isEmpty()
+                && catalog.snapshots().get(0).start().sequence() >= uncoveredCommit.sequence()) {
+            coveredOffset = firstNeededOffset.applyAsLong(uncoveredCommit);
+            uncoveredCommit = null;
+        }
+        return Math.min(dueOffset, coveredOffset);
     }
 
     /** Requests the deletion once. */

@@ -24,7 +24,7 @@ public final class FirstStartCheck {
     private static final String HALT_REASON = "the changelog and the control topic were empty, but ";
 
     private static final String RECOVERY_ADVICE =
-            "the topics were lost, reseed the tasks from their disks (docs/runbook.md)";
+            "the topics were lost, reseed the tasks from their disks (docs/runbook.md), or run 'attest restore' if there are snapshots";
 
     enum Result {
         PENDING,

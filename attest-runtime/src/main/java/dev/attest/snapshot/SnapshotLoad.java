@@ -130,7 +130,8 @@ public final class SnapshotLoad implements AutoCloseable {
             }
         }
         throw new SnapshotLoadException("task " + changelog.partition().partition()
-                + " needs a snapshot, since its changelog is truncated. " + String.join("; ", failures));
+                + " needs a snapshot, since its changelog is truncated. " + String.join("; ", failures)
+                + ". If these snapshots are lost, 'attest restore' continues from an earlier one");
     }
 
     private boolean pollCandidate(Candidate candidate) {

@@ -279,4 +279,18 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
         assertThat(fleet.machines().get(0).getDisk().device().listFiles())
                 .noneMatch(file -> file.toString().contains("set-aside"));
     }
+
+    @Test
+    void importsStayUntilTheSnapshotsHaveThem() {
+        runUntilResultsFollowTheLastSnapshot();
+        ProducerRecord<byte[], byte[]> first = ((PaymentsWorkload) environment.workload()).createImport(0);
+        environment.cluster().append(first);
+        environment.cluster().append(((PaymentsWorkload) environment.workload()).createImport(0));
+        sendPayments(40);
+        assertThat(getPartition(first.topic()).getOffsets().start()).isZero();
+
+        bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
+        sendPayments(120);
+        assertThat(getPartition(first.topic()).getOffsets().start()).isOne();
+    }
 }
