@@ -21,7 +21,7 @@
 
 The audit adds no round trip. The real runs shared four cores with the broker on a saturated machine. Steps that did not change differed as much, such as the barrier's append with 16 and 31 ms, so they bound its CPU time only loosely. After 1 GB of foreign output, the first result followed a kill by 0.55 s instead of 2.5 to 3.5 s.
 
-**Size.** The package has about 4,100 lines, against 1,889 that it replaced, and so misses the goal of less code. Moving the chain's checks onto the shared reader saved 30.
+**Size.** The package has about 4,200 lines, against 1,889 that it replaced, and so misses the goal of less code. Moving the chain's checks onto the shared reader saved 30.
 
 ## Wrong guesses
 

@@ -180,6 +180,18 @@ class OrphanResultTest extends LoadedFleetTestBase {
         assertThat(countResults()).isEqualTo(resultCount + 1);
     }
 
+    /** The task tracks every second partition, so the counts vary the one that gets the result. */
+    @ParameterizedTest
+    @ValueSource(ints = {40, 41, 42, 43})
+    void firstResultInASharedPartitionShowsTheLossOfItsCommit(int partitionCount) {
+        outputPartitionCount = partitionCount;
+        startWorkers(1, 0, TASKS.size(), 0);
+        producer.stop();
+        stopWorkerAfter(10_000);
+
+        assertLossRepeatsNoResult();
+    }
+
     private void startAndStopWorker(int partitionCount) {
         outputPartitionCount = partitionCount;
         startWorkers(1, 0, TASKS.size(), 5_000);
