@@ -431,9 +431,9 @@ final class ActiveTask implements Participant {
         }
     }
 
-    /** A rewrite repeats the last commit's timeline, which must be this claim's. */
+    /** A rewrite repeats the last commit's timeline, which must be this claim's. No commit can interrupt one. */
     private boolean lacksTimeline() {
-        return !hasSealedTimeline && level.isAtLeast(FeatureLevel.LEVEL_4);
+        return !hasSealedTimeline && !repair.isRewriteOpen() && level.isAtLeast(FeatureLevel.LEVEL_4);
     }
 
     @Override

@@ -115,6 +115,10 @@ final class ChangelogRepair implements AutoCloseable {
         return isActive;
     }
 
+    boolean isRewriteOpen() {
+        return rewrite != null;
+    }
+
     int getRecordBytes() {
         return (int) Math.min(MAX_RECORD_BYTES, context.settings().writeBufferBytes());
     }

@@ -2,6 +2,9 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlAttributes;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
@@ -19,6 +22,7 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
     private final List<Event.Committed> commits = new ArrayList<>();
     private History history;
     private long logStart;
+    private boolean holdsLevel;
 
     @Override
     long getWriteBufferBytes() {
@@ -32,6 +36,14 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
         recorder.addInvariant(new ExactlyOnce(history));
         recorder.addInvariant(new VerifiedStateIsLastCommit(history));
         recorder.addInvariant(new HaltsOnlyOnDamage());
+        if (holdsLevel) {
+            var unused = createOperator().append(new ControlRecord.LevelHold());
+        }
+    }
+
+    private ControlWriter createOperator() {
+        return new ControlWriter(
+                environment.cluster().connect(), environment.getTopics().getControl());
     }
 
     @Test
@@ -89,6 +101,24 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
         environment.getPartition(environment.getTopics().getChangelog(), 0).deleteBefore(logStart);
 
         checkRebuild();
+    }
+
+    @Test
+    void rewriteContinuesWhileTheFeatureLevelRises() {
+        holdsLevel = true;
+        startRewrite();
+        assertThat(ControlAttributes.getLevelNumber(history.getLastCommit(0).header()))
+                .isEqualTo(3);
+        Machine owner = findOwner();
+        var process = owner.getProcess();
+
+        var unusedRelease = createOperator().appendTombstone(new ControlRecord.LevelHold());
+        runFor(60_000);
+
+        assertThat(findOwner().getProcess()).isSameAs(process);
+        checkRebuild();
+        assertThat(ControlAttributes.getLevelNumber(history.getLastCommit(0).header()))
+                .isEqualTo(4);
     }
 
     private long getRebuildOffset() {
