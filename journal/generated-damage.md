@@ -53,7 +53,11 @@ With the operator, 102 of 500 mixed seeds failed at first. Each group of failure
 | A stage was truncated to its log start, so lost records looked deleted, and the printed range began too late | After one proven loss, deleted offsets at an election prove nothing |
 | A stage reused the offsets of a lost tail, and its reader skipped the new records as processed | The read range has a leader epoch |
 | After the loss of the control topic and the changelog, a late barrier made one task look new | All tasks halt if none has a commit |
-| The changelog lost commits while their output was recreated | The repin prints that if the changelog has had an election since its last commit |
+| The changelog lost commits, or a transaction was torn, while the output or stage was recreated | The repin prints that if an election or an aborted transaction follows the last commit |
+| An output and the changelog lost their tails, so the evidence of lost commits went with the results | Lost results and an election after the last commit count as lost commits |
+| The printed range took its ends from two commits, although a position had moved back between them, or a task had processed stage records beyond its position | The loss names no range, or ends at the read offset |
+| An input lost its end, was refilled and then expired, so the unread records began before the position | After an election, the plan prints that too |
+| An output had deleted what an election made suspect, before the first checkpoint or before the search for lost commits | The task halts |
 
 ### Halts without a way on
 
@@ -83,6 +87,17 @@ Most had one cause: the default recovery was not total. It skipped a disk that w
 - It counted a stage record as processed once the position had passed it. With waiting records neither order holds, so it now follows the calls.
 - Two inputs can cause equal lines of a timer. A result is now attributed to the commit that wrote it.
 - The forged fork had the positions of one commit and the state of its parent. No owner writes that, and after a lost tail nothing can show it.
+
+### Still open
+
+The last two campaigns had 7 failures in about 1,130 seeds and 6 in about 700, and each showed new causes. So the rate has fallen from 20% to below 1%, but the list is not complete, and no run of 20,000 seeds has passed.
+
+| Cause | Likely fix |
+| --- | --- |
+| A coordinator loses the decision of commit N after the changelog's marker. The session's other producer commits N+1, and the next coordinator aborts N in an output. The tear check starts at the last commit, and the output has had no election | After an election of a coordinator, check the last transaction of each producer |
+| The changelog is truncated past the audit's checkpoint while an output loses its tail. The audit then has no transaction to compare | Halt if the last commit's audited epochs differ and the history is gone |
+| A second loss removes the later transaction by which a fence recognizes a stuck coordinator | None is known. An election of that coordinator should repeat the markers, but this was not tried |
+| `OutputsAreOrdered` fails in a rare run after a truncation inside a transaction | Not diagnosed. The observer may report one output twice |
 
 ## Wrong guesses
 
