@@ -295,8 +295,8 @@ class OutputAuditTest extends LoadedFleetTestBase {
                 .isTrue();
         setWorkerEnabled(false);
         assertThat(countCheckpoints()).isZero();
-        getOutput().truncateTo(lossOffset);
-        getOutput().deleteBefore(lossOffset);
+        truncateOutput(lossOffset, /* isRefilled= */ true);
+        getOutput().deleteBefore(getOutput().getOffsets().end());
         setWorkerEnabled(true);
         runFor(2 * ROUND_DURATION_MS);
 
