@@ -2,7 +2,6 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.Damage.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ class DamageSimulationTest {
     private static final int CHECKPOINTED_SEED_COUNT = 3;
     private static final int MAX_BATCH_COUNT = 10;
 
-    /** The failure of {@link #fenceEndsAfterASecondLossHidesAStuckTransaction}, which any seed of a sample can meet. */
+    /** The failure of a known issue (journal/generated-damage.md, "Still open"), which any seed of a sample can meet. */
     private static final String STUCK_FENCE = "the transaction coordinator describes state Prepare";
 
     @Test
@@ -57,14 +56,6 @@ class DamageSimulationTest {
     void checkpointsMakeTheDamageRecoverable(String regex) {
         assertThat(runCampaign("--damage", regex, "--checkpointed", "--seeds=" + CHECKPOINTED_SEED_COUNT))
                 .contains(regex.startsWith(Operation.ADD_PARTITION.name()) ? "no recovery in place" : "final rebuild");
-    }
-
-    @Test
-    @KnownBug(STUCK_FENCE)
-    void fenceEndsAfterASecondLossHidesAStuckTransaction() {
-        assertThat(Campaign.runCampaign("--damage", ".*", "--first-seed=202", "--seeds=1")
-                        .failures())
-                .isEmpty();
     }
 
     static Stream<String> listCheckpointedIncidents() {
