@@ -132,6 +132,10 @@ class LostImportRecoveryTest extends PaymentRecoveryTestBase {
             runAction(log -> SetAside.moveCopies(log, PARTITIONS, StateDisk.DIRECTORY, true));
             runAction(log -> Resume.clearHalts(log, PARTITIONS, REPEAT));
             importTotal(1_000);
+            // An import has no priority over an earlier payment, so either could be processed first.
+            environment.getPartition(input, 0).beginOutage();
+            assertThat(runWorker()).isEmpty();
+            environment.getPartition(input, 0).endOutage();
             assertThat(runWorker()).singleElement().asString().contains("\"total_minor\":1001,");
         } else {
             runAction(log -> Reseed.writeCopies(log, PARTITIONS, StateDisk.DIRECTORY, SKIP));
