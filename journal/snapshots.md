@@ -70,6 +70,8 @@ I first let a job with a repartition stage restore too, behind the plan's accept
 
 A model tester found that the workers deleted processed imports after the truncation delay, which a restore then could not replay. The import topic is now truncated only behind both snapshots of the catalog. An entry has no input positions, so the owner remembers a commit, and waits until no snapshot precedes it.
 
+The same tester copied another application's objects under this one's prefix. They passed `snapshot verify`, and `restore` offered them, because only the object names had the application ID: a checkpoint names a changelog by its topic ID, and a restore expects that to differ. Each manifest now has its own prefix, which every read compares.
+
 The state still passes through the changelog, written by one process. A commit that only names the old snapshot would let the workers load it in parallel, but the manifest names the former topic ID and offsets, and the new changelog lacks the commit that proves it. That is not built.
 
 ## Cost

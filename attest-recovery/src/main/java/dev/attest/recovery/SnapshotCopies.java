@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -58,10 +59,15 @@ final class SnapshotCopies implements CopySource {
     }
 
     /** Returns the newest first. The workers' clocks decide only between changelogs of which neither has replaced the other. */
-    private static List<StoredTask> orderChangelogs(List<StoredTask> changelogs) throws IOException {
+    private List<StoredTask> orderChangelogs(List<StoredTask> changelogs) throws IOException {
         List<StoredSnapshot> latest = new ArrayList<>();
         for (StoredTask stored : changelogs) {
-            stored.findLatest().ifPresent(latest::add);
+            Optional<StoredSnapshot> snapshot = stored.findLatest();
+            snapshot.ifPresent(latest::add);
+            if (snapshot.isEmpty()) {
+                // Prints why each snapshot is damaged.
+                var unused = findLatest(stored);
+            }
         }
         ToLongFunction<StoredSnapshot> successorCounts = snapshot -> latest.stream()
                 .filter(other -> other.manifest()
@@ -129,6 +135,16 @@ final class SnapshotCopies implements CopySource {
             throw new RefusalException(
                     "the job has a repartition stage, across which the snapshots of single tasks are no consistent cut."
                             + " Recover it from the workers' disks (docs/runbook.md)");
+        }
+        Set<String> usedTopics = DamagedLog.listTopics(progress);
+        usedTopics.removeIf(topic -> topic.startsWith(log.getTopics().applicationId() + "-"));
+        if (!usedTopics.isEmpty()
+                && !log.getTopics().outputs().isEmpty()
+                && Collections.disjoint(usedTopics, log.getTopics().outputs())) {
+            throw new RefusalException(
+                    "the snapshots in " + snapshot.task().objects().prefix() + " are of the topics " + usedTopics
+                            + ", but the application uses " + log.getTopics().outputs()
+                            + ": they are of another application with this ID");
         }
         if (snapshot.manifest().taskCount() != log.getSource().getPartitionCount()) {
             throw new RefusalException(

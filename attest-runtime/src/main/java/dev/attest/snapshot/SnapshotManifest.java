@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /**
  * One snapshot, and all that the task retains with it. The latest manifest therefore decides alone what can be deleted.
  *
+ * @param prefix that of its objects, which names the application, the changelog and the task
  * @param writerId the ID of the state directory that it was taken from
  * @param checkpoint the manifest of the checkpoint, which has the commit's header
  * @param inventory the files of this snapshot and of {@code earlier}
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  */
 @SuppressWarnings("ArrayRecordComponent") // Manifests are compared by their hashes.
 public record SnapshotManifest(
+        String prefix,
         long number,
         UUID writerId,
         int taskCount,

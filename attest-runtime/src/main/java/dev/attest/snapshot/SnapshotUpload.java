@@ -136,6 +136,7 @@ final class SnapshotUpload {
         // This comes last, so that it also finds damage that appeared before a file was hashed.
         checkpoint.verifyFiles(source.logged(), provenFiles, source.isThrottled());
         byte[] bytes = TaskObjects.encodeManifest(plan.createManifest(
+                objects.prefix(),
                 source.writerId(),
                 source.taskCount(),
                 source.replacedChangelogs(),

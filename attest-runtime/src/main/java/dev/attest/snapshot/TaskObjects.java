@@ -53,12 +53,17 @@ public record TaskObjects(ObjectStore store, String prefix) {
         return MANIFEST_CODEC.encode(manifest);
     }
 
-    /** Throws {@link SnapshotDamageException} unless the store has the manifest that {@code entry} names. */
+    /** Throws {@link SnapshotDamageException} unless the store has the manifest that {@code entry} names, written for this task. */
     public SnapshotManifest readManifest(Entry entry) throws IOException {
         String name = ObjectKind.MANIFEST.formatName(entry);
         byte[] bytes = readObject(name);
         requireHash(name, computeHash(new ByteArrayInputStream(bytes)), entry.manifestSha256());
-        return MANIFEST_CODEC.decode(bytes);
+        SnapshotManifest manifest = MANIFEST_CODEC.decode(bytes);
+        if (!manifest.prefix().equals(prefix)) {
+            throw new SnapshotDamageException(
+                    prefix + name + " belongs to another application or task: it was written to " + manifest.prefix());
+        }
+        return manifest;
     }
 
     void writeEntry(ObjectKind kind, Entry entry) throws IOException {

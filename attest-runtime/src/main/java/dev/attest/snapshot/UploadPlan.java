@@ -58,6 +58,7 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
 
     /** Retires each snapshot whose second successor was taken at or before {@code retiredTimeMs}, and so never the last two. */
     SnapshotManifest createManifest(
+            String prefix,
             UUID writerId,
             int taskCount,
             List<UUID> replacedChangelogs,
@@ -68,6 +69,7 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
             boolean hasUnknownSnapshots =
                     !named.isEmpty() || lengths.keySet().stream().anyMatch(ObjectKind.CONFIRMED::matches);
             return new SnapshotManifest(
+                    prefix,
                     number,
                     writerId,
                     taskCount,
@@ -88,6 +90,7 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
         Stream.concat(base.inventory().stream().filter(file -> file.lastNumber() >= firstNumber), files.stream())
                 .forEach(file -> inventory.put(file.name(), file));
         return new SnapshotManifest(
+                prefix,
                 number,
                 writerId,
                 taskCount,

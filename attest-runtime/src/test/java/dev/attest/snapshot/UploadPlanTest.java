@@ -42,8 +42,8 @@ class UploadPlanTest {
         long number = plan.number();
         StoredFile file = new StoredFile(new FileReference(number, 1, 0), formatFileName(number), "", number);
         putObject(file.name(), new byte[(int) file.file().getDiskBytes()]);
-        byte[] bytes = TaskObjects.encodeManifest(
-                plan.createManifest(new UUID(0, 0), 1, List.of(), new byte[0], List.of(file), retiredTimeMs));
+        byte[] bytes = TaskObjects.encodeManifest(plan.createManifest(
+                objects.prefix(), new UUID(0, 0), 1, List.of(), new byte[0], List.of(file), retiredTimeMs));
         Entry entry = new Entry(
                 number,
                 new RebuildStart(number, number),

@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.backup.SnapshotVerification;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.History;
@@ -12,12 +13,14 @@ import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.recovery.Recovery;
 import dev.attest.runtime.SnapshotSettings;
+import dev.attest.snapshot.StoredTask;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -212,6 +215,34 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
         restoreTasks();
 
         assertExactResults();
+    }
+
+    @Test
+    void objectsOfAnotherApplicationAreNeitherVerifiedNorRestored() throws IOException {
+        runUntilResultsFollowTheLastSnapshot();
+        StoredTask own = bucket.listTasks().get(0);
+        Map.copyOf(bucket.objects)
+                .forEach((key, bytes) -> bucket.objects.put("other" + key.substring(key.indexOf('/')), bytes));
+        StoredTask copied = StoredTask.listTasks(bucket.connect(null), "other").get(0);
+        loseBothTopics();
+        loseDisks();
+        startWorkersAgain();
+
+        SnapshotVerification verification = SnapshotVerification.verifyTask(
+                copied, StateDisk.createEmpty(1).device().mount(), StateDisk.DIRECTORY);
+        assertThat(verification.intactCount()).isZero();
+        assertThat(verification.findings())
+                .isNotEmpty()
+                .allMatch(finding ->
+                        finding.contains("was written to " + own.objects().prefix()));
+        assertThatThrownBy(() ->
+                        runCommand(Set.of(), recovery -> recovery.restoreTasks(List.of(copied), StateDisk.DIRECTORY)))
+                .isInstanceOfSatisfying(
+                        AcceptanceRequiredException.class,
+                        e -> assertThat(e.getPlan().losses())
+                                .anyMatch(loss -> loss.description().contains("without state")));
+        assertThat(getPartition(environment.getTopics().getChangelog()).readCommitted(0))
+                .isEmpty();
     }
 
     @Test
