@@ -33,3 +33,13 @@ Rejected: rehearsing a record through all stages in one task, which calls user c
 - After a stage lost its tail, a rewound sender wrote records with old times at the reused offsets, and the reader skipped them as processed. Generated damage found it. The committed range now has the leader epoch of its end, and a record of a later epoch is new.
 
 The [CPU time](stage-cpu.md) has its own entry.
+
+## A source behind its operator
+
+The damage simulation found an overdue timer that waited for further records (3 of 8,000 seeds had this or the next finding). A fetched record with a high timestamp had let the other inputs pass, and Kafka then deleted it unread. Its successors had times below the operator's, and so below that of the timer. An added source does the same. An overdue handler now precedes every input (`OverdueTimerTest`). Raising the source's floor was rejected, because `requireDeterminism` would halt at each of its records.
+
+The other finding was the oracle's: such a successor runs at the time of the last handler, which no record has. The oracle now accepts that one time after damage.
+
+## Why `requireDeterminism` is off by default
+
+It turns a record that arrives later than `maxDelay` into a halt. No default delay bounds every producer, so it would stop healthy jobs: with timestamps up to 3 s old and the default delay of 0, a model tester's run had 633 late records instead of 358, and would have halted at the first. Without the switch each record is still processed once, and a metric counts the delayed ones.

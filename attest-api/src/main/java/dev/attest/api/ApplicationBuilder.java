@@ -123,6 +123,10 @@ public final class ApplicationBuilder {
      * Like {@link #setMaxDelay}, but a task halts at a record whose late arrival would change its order. {@code maxDelay} must
      * be positive, no input may be {@code PRIORITY} or {@code HELD}, and every caller must {@linkplain #uses declare} its
      * stores and stages.
+     *
+     * <p>It makes every result depend on the input alone. It is off by default, because no delay bounds every producer, and one
+     * that exceeds it would stop a healthy job; such a record is otherwise processed once, in a later position, and counted. Turn
+     * it on if a replay must reproduce the results, and a halt is better than a difference ({@code journal/logical-time.md}).
      */
     public ApplicationBuilder requireDeterminism(Duration maxDelay) {
         requiresDeterminism = true;

@@ -37,6 +37,11 @@ abstract class Caller {
         return false;
     }
 
+    /** Returns whether this is a handler whose first entry was due before the operator's latest call. */
+    boolean isOverdue() {
+        return false;
+    }
+
     /** Returns the name in {@link EventTimeState}. */
     final String getNode() {
         return node;

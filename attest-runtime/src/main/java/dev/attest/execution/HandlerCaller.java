@@ -17,6 +17,11 @@ final class HandlerCaller extends Caller {
     }
 
     @Override
+    boolean isOverdue() {
+        return getHead().isBefore(getClock().getKey());
+    }
+
+    @Override
     boolean findHead() {
         long dueMs = schedule.peekDueMs();
         if (dueMs != getHead().time().ms() || dueMs == 0) {

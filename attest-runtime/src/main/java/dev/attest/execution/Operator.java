@@ -57,11 +57,18 @@ final class Operator {
         Caller first = null;
         for (int index = 0; index < callers.size(); index++) {
             Caller caller = callers.get(index);
-            if (caller.isReady() && (first == null || caller.getHead().isBefore(first.getHead()))) {
+            if (caller.isReady() && (first == null || precedes(caller, first))) {
                 first = caller;
             }
         }
         return first;
+    }
+
+    /** After a loss of input or a change of the graph, a source can have a lower head than an overdue handler. */
+    private static boolean precedes(Caller caller, Caller other) {
+        return caller.isOverdue() == other.isOverdue()
+                ? caller.getHead().isBefore(other.getHead())
+                : caller.isOverdue();
     }
 
     /** Returns a caller that can still supply a key below that of the latest {@link #selectCaller}, or null. */
@@ -72,6 +79,9 @@ final class Operator {
 
     private @Nullable Caller findBlocker(Caller first) {
         Caller found = findLowerHead(callers, first.getHead());
+        if (first.isOverdue() && found != null && !found.isOverdue()) {
+            found = null;
+        }
         if (found == null && !tableInputs.isEmpty()) {
             found = findLowerHead(tableInputs, first.getCallKey());
         }

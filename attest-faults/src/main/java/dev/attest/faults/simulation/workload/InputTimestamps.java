@@ -23,6 +23,11 @@ final class InputTimestamps {
         maxTimestampMs = Math.max(maxTimestampMs, record.timestamp());
     }
 
+    /** After damage, a record has run at the time of a handler. */
+    void addHandlerTime(long timeMs) {
+        firstSequencesByTimestampMs.putIfAbsent(timeMs, Long.MAX_VALUE);
+    }
+
     long getMaxTimestampMs() {
         return maxTimestampMs;
     }

@@ -54,6 +54,10 @@ final class OperatorTime {
             throw new AssertionError(describeCall(record, callTimeMs) + "; expected " + minTimeMs + " to " + maxTimeMs
                     + ", and at least the previous call's " + timeMs);
         }
+        if (isLogDamaged.getAsBoolean() && callTimeMs == timeMs) {
+            // A record that Kafka has since deleted can have let a handler run, whose time its successors then have.
+            timestamps.addHandlerTime(callTimeMs);
+        }
         if (callTimeMs > ownTimeMs) {
             // After damage, an operator can move a position back below the floor.
             if (isLogDamaged.getAsBoolean()
