@@ -57,6 +57,15 @@ The JVM throws one preallocated object for all such failures of a type, so they 
 
 **Model review.** Agreed. The failure's earlier stack traces do not help, because the same object is thrown from every compiled site. `FailedRecordTest.failureWithoutAStackTraceIsRetriedAfterAnotherOne` shows the second history.
 
+## A table is compacted during its first load
+
+| History | Right action |
+| --- | --- |
+| The gap was in the topic before the task first started | Continue: the removed record is no part of the task's input |
+| The cleaner has made it since, ahead of the task | Halt at a waiting record that needs the removed row |
+
+Kafka does not record when it removed a record. Only a read of the whole table at the start would separate the two, and the cleaner can overtake that read too. Halting in both would stop every job that starts on a compacted table with a backlog of records to join. So such a record finds an earlier row or none. Gaps in records that were written after the start [are checked](compacted-rows.md).
+
 ## A table is read more slowly than its tombstones expire
 
 | History | Right action |

@@ -19,11 +19,17 @@ final class AccessScope {
         void onStreamTimeRead();
     }
 
+    /** Like {@link UseListener#onUse}, for stores alone. */
+    interface StoreListener {
+        void onStoreUse(@Nullable String factoryNode, String storeNode);
+    }
+
     /** Not volatile: whichever value another thread reads, it is never that thread. */
     private @Nullable Thread owner;
 
     private final CallRevocation revocation = new CallRevocation();
     private @Nullable UseListener useListener;
+    private @Nullable StoreListener storeListener;
     private @Nullable String factoryNode;
     private long callIndex;
     private volatile boolean isOverdue;
@@ -82,6 +88,10 @@ final class AccessScope {
         useListener = listener;
     }
 
+    void setStoreListener(StoreListener listener) {
+        storeListener = listener;
+    }
+
     void setFactoryNode(@Nullable String node) {
         factoryNode = node;
     }
@@ -91,6 +101,9 @@ final class AccessScope {
         checkAccess();
         if (useListener != null) {
             useListener.onUse(factoryNode, node);
+        }
+        if (storeListener != null && EventTimeState.isStore(node)) {
+            storeListener.onStoreUse(factoryNode, node);
         }
     }
 

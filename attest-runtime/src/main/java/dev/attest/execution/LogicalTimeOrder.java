@@ -94,18 +94,16 @@ final class LogicalTimeOrder implements CallOrder {
                         () -> OrderKey.min(storeClock.getKey(), minReaderKey).getStreamTimeMs());
                 String storedName = StoreLayout.getName(Objects.requireNonNull(
                         tableInputs.get(0).getRunner().getBinding().findMaterializedStore()));
-                scope.getStores()
-                        .addVersionedTable(
-                                storedName,
-                                new VersionedTable(
-                                        storedName,
-                                        scope.getEntries(storedName),
-                                        tableInputs.stream()
-                                                .<InputRunner<?, ?>>map(SourceCaller::getRunner)
-                                                .toList(),
-                                        versions,
-                                        new VersionedTable.Keys(
-                                                sender::getCallKey, storeClock::getKey, () -> minReaderKey)));
+                VersionedTable table = new VersionedTable(
+                        storedName,
+                        scope.getEntries(storedName),
+                        tableInputs.stream()
+                                .<InputRunner<?, ?>>map(SourceCaller::getRunner)
+                                .toList(),
+                        versions,
+                        new VersionedTable.Keys(sender::getCallKey, storeClock::getKey, () -> minReaderKey));
+                scope.getStores().addVersionedTable(storedName, table);
+                tableInputs.forEach(source -> parts.tables().getGapChecks().setVersions(source, table));
             }
         }
     }
@@ -231,6 +229,8 @@ final class LogicalTimeOrder implements CallOrder {
                 beginCall(caller, operator, key, null);
                 if (operator.usesTable) {
                     parts.tables().admitHandler(key.getStreamTimeMs());
+                } else {
+                    parts.tables().getGapChecks().beginCall(null);
                 }
                 parts.scheduler().runFirst(((HandlerCaller) caller).getSchedule());
                 completeCall(operator, key);
@@ -262,6 +262,8 @@ final class LogicalTimeOrder implements CallOrder {
         beginCall(caller, operator, key, isUntimed ? source : null);
         if (operator.usesTable) {
             parts.tables().admitRecord(runner);
+        } else {
+            parts.tables().getGapChecks().beginCall(runner);
         }
         runner.getChecks().beginFirstRecord();
         if (source != null && !isUntimed) {

@@ -33,7 +33,7 @@ final class TableCursor implements Cursor {
         this.freshness = freshness;
         position = start;
         mayHaveRows = start.offset() != LogReader.EARLIEST;
-        delegate = context.reader().openCursor(partition, start, context.wakeup());
+        delegate = new GapReportingCursor(partition, start, freshness.getGaps(), context);
     }
 
     @Override
@@ -46,6 +46,9 @@ final class TableCursor implements Cursor {
             switchCursor();
         }
         Batch batch = heldBatch != null ? heldBatch : pollDelegate();
+        if (freshness.getGaps().isOrderedStage() && freshness.getGaps().hasRange()) {
+            throw createStageHalt();
+        }
         if (batch == null) {
             return null;
         }
@@ -84,7 +87,7 @@ final class TableCursor implements Cursor {
         isGapless = !isGapless;
         delegate = isGapless
                 ? context.reader().openGaplessCursor(partition, position, 0, context.wakeup())
-                : context.reader().openCursor(partition, position, context.wakeup());
+                : new GapReportingCursor(partition, position, freshness.getGaps(), context);
         if (isMerged) {
             delegate.markMerged();
         }
@@ -98,8 +101,16 @@ final class TableCursor implements Cursor {
                 switchCursor();
                 return delegate.poll();
             }
-            throw TableFreshness.explainGap(e, partition, position.offset(), freshness.isMaterialized());
+            throw InputGaps.reportsGap(e, partition) && freshness.getGaps().isOrderedStage()
+                    ? createStageHalt()
+                    : TableFreshness.explainGap(e, partition, position.offset(), freshness.isMaterialized());
         }
+    }
+
+    private PositionLostException createStageHalt() {
+        return new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + position.offset()
+                + ". It is an ordered stage, so one of them can be the last of its key in time order. "
+                + TableFreshness.INCOMPLETE_ADVICE + ". " + TableFreshness.LAG_ADVICE);
     }
 
     @Override

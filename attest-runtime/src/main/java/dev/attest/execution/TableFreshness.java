@@ -24,6 +24,10 @@ public final class TableFreshness {
     public static final String INCOMPLETE_ADVICE =
             "Run 'attest recover move-input --skip-results' to continue without the rows that compaction has removed";
 
+    /** Follows that advice if the gap is younger than {@code delete.retention.ms}. */
+    static final String LAG_ADVICE =
+            "To avoid this, keep min.compaction.lag.ms of the topic above the longest downtime or lag";
+
     private static final String RETENTION_SUFFIX = "#retention";
     private static final long UNKNOWN = -1;
     private static final long MIN_RENEWAL_INTERVAL_MS = 1_000;
@@ -36,6 +40,7 @@ public final class TableFreshness {
     private final TopicSettings settings;
     private final boolean isMaterialized;
     private final TableLoad load;
+    private final TableGaps gaps;
 
     /** The shortest retention under which Kafka can have removed an unread tombstone. */
     private long retentionMs;
@@ -59,6 +64,7 @@ public final class TableFreshness {
         attributeName = ATTRIBUTE_PREFIX + partition.topic();
         valuePrefix = formatValuePrefix(topic);
         load = new TableLoad(partition.topic(), valuePrefix, context);
+        gaps = new TableGaps(partition.topic(), valuePrefix, context.progress(), load.isAccepted());
         settings = new TopicSettings(partition.topic(), context);
         retentionMs = topic.tombstoneRetentionMs();
         configuredRetentionMs = retentionMs;
@@ -80,6 +86,10 @@ public final class TableFreshness {
 
     TableLoad getLoad() {
         return load;
+    }
+
+    TableGaps getGaps() {
+        return gaps;
     }
 
     boolean isMaterialized() {
@@ -172,6 +182,9 @@ public final class TableFreshness {
 
     /** Follows a {@link TableReload} that began at {@code startTimeMs} of the brokers' clock and last saw {@code stableOffset}. */
     void recordReload(long startTimeMs, long stableOffset) {
+        if (load.isFirstLoad()) {
+            gaps.recordFirstEnd(stableOffset);
+        }
         load.recordReload(stableOffset);
         currentAsOfMs = startTimeMs;
         retentionMs = configuredRetentionMs;

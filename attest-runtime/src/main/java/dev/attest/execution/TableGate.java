@@ -24,6 +24,7 @@ final class TableGate implements AutoCloseable {
     private final List<Table> tables = new ArrayList<>();
     private final TaskScope scope;
     private final ExecutionContext context;
+    private final GapChecks gapChecks;
     private final boolean isOrdered;
     private boolean isStarted;
     private boolean hasWritten;
@@ -33,6 +34,7 @@ final class TableGate implements AutoCloseable {
         this.scope = scope;
         this.context = context;
         this.isOrdered = isOrdered;
+        gapChecks = new GapChecks(inputs, isOrdered, scope);
         SortedMap<String, Table> tablesByName = new TreeMap<>();
         for (InputRunner<?, ?> input : inputs) {
             KeyValueSpec<?, ?> store = input.getBinding().findMaterializedStore();
@@ -49,6 +51,10 @@ final class TableGate implements AutoCloseable {
                 table.startReload();
             }
         }
+    }
+
+    GapChecks getGapChecks() {
+        return gapChecks;
     }
 
     /** Returns whether the next slice must be {@link #runSlice}. It precedes each slice of input. */
@@ -96,6 +102,7 @@ final class TableGate implements AutoCloseable {
      * @throws PositionLostException if the record is due before a table is complete
      */
     void admitRecord(InputRunner<?, ?> input) {
+        gapChecks.beginCall(input);
         if (tables.isEmpty()) {
             return;
         }
@@ -113,6 +120,7 @@ final class TableGate implements AutoCloseable {
 
     /** Like {@link #admitRecord}, for a handler of timers or windows whose stream time is {@code timeMs}. */
     void admitHandler(long timeMs) {
+        gapChecks.beginCall(null);
         admitCall(null, timeMs);
     }
 
@@ -147,15 +155,20 @@ final class TableGate implements AutoCloseable {
                 return;
             }
         }
-        String call = input == null
+        throw new PositionLostException(
+                        InputGaps.describeGap(tableInput.getQueue().getPartition())
+                                + "before its reload, and " + describeCall(input)
+                                + " is due before the table has all its rows again. "
+                                + TableFreshness.INCOMPLETE_ADVICE)
+                .setInputTopic(tableInput.getTopic());
+    }
+
+    /** Names the call of the first record of {@code input}, or of a handler if that is null. */
+    static String describeCall(@Nullable InputRunner<?, ?> input) {
+        return input == null
                 ? "a timer or window"
                 : "offset " + input.getQueue().getFirstOffset() + " of "
                         + input.getQueue().getPartition();
-        throw new PositionLostException(
-                        InputGaps.describeGap(tableInput.getQueue().getPartition())
-                                + "before its reload, and " + call + " is due before the table has all its rows again. "
-                                + TableFreshness.INCOMPLETE_ADVICE)
-                .setInputTopic(tableInput.getTopic());
     }
 
     /** Returns whether {@code tableInput} never waits for a record of {@code input}. */
@@ -196,7 +209,7 @@ final class TableGate implements AutoCloseable {
     /** Returns {@code progress}, which is about to be committed, with the state of each table. No further call is below {@code timeMs}. */
     InputProgress saveAttributes(InputProgress progress, long timeMs) {
         hasWritten = false;
-        InputProgress saved = progress;
+        InputProgress saved = gapChecks.saveAttributes(progress, timeMs);
         for (Table table : tables) {
             boolean isComplete =
                     table.reload == null && table.inputs.stream().allMatch(input -> isComplete(input, timeMs));

@@ -7,8 +7,6 @@ import dev.attest.log.FetchedRecords;
 import dev.attest.log.InputGaps;
 import dev.attest.log.LogReader;
 import dev.attest.program.ExecutionContext;
-import dev.attest.program.ProcessingException;
-import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -18,8 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Supplier;
-import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,9 +125,11 @@ final class TableReload implements AutoCloseable {
             for (int endIndex = Math.min(records.size(), recordIndex + STEP_SIZE);
                     recordIndex < endIndex;
                     recordIndex++) {
-                byte[] key = records.getOffset(recordIndex) < endOffset ? findStoredKey(input.getBinding()) : null;
+                TableRecord record = new TableRecord(scope, records, recordIndex);
+                byte[] key =
+                        records.getOffset(recordIndex) < endOffset ? record.findStoredKey(input.getBinding()) : null;
                 if (key != null) {
-                    keys.computeIfPresent(key, (stored, previous) -> mayBeRow(stored, input.getBinding()));
+                    keys.computeIfPresent(key, (stored, previous) -> mayBeRow(stored, record, input.getBinding()));
                 }
             }
         } else if (cursor.getEndOffset() >= 0 && nextOffset >= Math.min(endOffset, cursor.getEndOffset())) {
@@ -150,23 +148,11 @@ final class TableReload implements AutoCloseable {
         return true;
     }
 
-    /** Returns the current record's key as the store encodes it, or null if the record is bad and so has no row. */
-    private <K, V> byte @Nullable [] findStoredKey(Application.InputBinding<K, V> binding) {
-        KeyValueSpec<K, V> table = Objects.requireNonNull(binding.findMaterializedStore());
-        byte[] bytes = records.copyKey(recordIndex);
-        return bytes == null
-                ? null
-                : callSerdes(() -> scope.getStores()
-                        .bind(table, table.keySerde())
-                        .encode(Objects.requireNonNull(
-                                deserialize(binding.topic().keySerde(), bytes))));
-    }
-
     /**
-     * Returns whether the stored value of {@code key} can be that of the current record. Another value is from another
+     * Returns whether the stored value of {@code key} can be that of {@code record}. Another value is from another
      * input, whose record compaction has removed. A bad record, or a serializer whose output varies, proves nothing.
      */
-    private <K, V> boolean mayBeRow(byte[] key, Application.InputBinding<K, V> binding) {
+    private <K, V> boolean mayBeRow(byte[] key, TableRecord record, Application.InputBinding<K, V> binding) {
         byte[] bytes = records.copyValue(recordIndex);
         if (bytes == null || inputs.size() == 1) {
             return bytes != null;
@@ -174,9 +160,9 @@ final class TableReload implements AutoCloseable {
         KeyValueSpec<K, V> table = Objects.requireNonNull(binding.findMaterializedStore());
         byte[] stored = Objects.requireNonNull(
                 context.state().getKeyValueStore(StoreLayout.getName(store)).get(key));
-        Boolean differs = callSerdes(() -> {
+        Boolean differs = record.callSerdes(() -> {
             StoreCodec<V> values = scope.getStores().bind(table, table.valueSerde());
-            V value = deserialize(binding.topic().valueSerde(), bytes);
+            V value = record.deserialize(binding.topic().valueSerde(), bytes);
             if (value == null) {
                 return true;
             }
@@ -188,26 +174,6 @@ final class TableReload implements AutoCloseable {
                     && Arrays.equals(expected, values.encode(values.decode(expected.clone())));
         });
         return differs == null || !differs;
-    }
-
-    private <T> @Nullable T deserialize(Serde<T> serde, byte[] bytes) {
-        return serde.deserializer()
-                .deserialize(records.getPartition().topic(), records.readHeaders(recordIndex), bytes);
-    }
-
-    /** Returns the result of {@code call}, or null if the current record is bad. */
-    private <T> @Nullable T callSerdes(Supplier<T> call) {
-        String topic = records.getPartition().topic();
-        try {
-            return scope.callReadOnly(call, () -> "a Serde of topic " + topic);
-        } catch (ProcessingException e) {
-            RecordId record = new RecordId(topic, scope.getPartition(), records.getOffset(recordIndex));
-            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            if (scope.getFailurePolicy().isPermanent(record, cause)) {
-                return null;
-            }
-            throw new ProcessingException(record, cause);
-        }
     }
 
     @Override

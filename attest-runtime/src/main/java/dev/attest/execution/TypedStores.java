@@ -20,6 +20,7 @@ final class TypedStores {
     private final List<StoreDefinition> definitions;
     private final Function<String, KeyValueBuffer> keyValueStores;
     private final Map<String, VersionedTable> versionedTables = new HashMap<>();
+    private final Map<String, Function<KeyValueBuffer, KeyValueBuffer>> filters = new HashMap<>();
     private final TaskTime time;
     private final AccessScope access;
 
@@ -39,6 +40,11 @@ final class TypedStores {
     /** Routes all access to the store {@code name} through {@code table}. Must precede every view of that store. */
     void addVersionedTable(String name, VersionedTable table) {
         versionedTables.put(name, table);
+    }
+
+    /** Wraps the entries of the store {@code name} for user code. Must precede every view of that store. */
+    void addFilter(String name, Function<KeyValueBuffer, KeyValueBuffer> filter) {
+        filters.merge(name, filter, Function::andThen);
     }
 
     <K, V> TypedKeyValueStore<K, V> openKeyValueStore(KeyValueSpec<K, V> spec) {
@@ -104,6 +110,7 @@ final class TypedStores {
     private KeyValueBuffer getEntries(String name) {
         KeyValueBuffer table = versionedTables.get(
                 getDefinition(name, StoreDefinition.Kind.KEY_VALUE).name());
-        return table == null ? keyValueStores.apply(name) : table;
+        return filters.getOrDefault(name, Function.identity())
+                .apply(table == null ? keyValueStores.apply(name) : table);
     }
 }

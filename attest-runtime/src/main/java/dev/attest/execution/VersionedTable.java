@@ -132,7 +132,17 @@ final class VersionedTable implements KeyValueBuffer {
         return isCallBehind() ? versions.findVersion(tableId, key, keys.call().get()) : null;
     }
 
-    private boolean isCallBehind() {
+    /** Returns whether a record that follows the current call has written the row {@code key}. */
+    boolean hasLaterRecord(byte[] key) {
+        return findVersion(key) != null;
+    }
+
+    long getCallTimeMs() {
+        return keys.call().get().time().ms();
+    }
+
+    /** Returns whether a record of the table that follows the current call has run. */
+    boolean isCallBehind() {
         return keys.call().get().isBefore(keys.table().get());
     }
 }

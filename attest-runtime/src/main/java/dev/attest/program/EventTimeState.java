@@ -61,6 +61,10 @@ public record EventTimeState(
         return STORE_PREFIX.concat(storeName);
     }
 
+    public static boolean isStore(String node) {
+        return node.startsWith(STORE_PREFIX);
+    }
+
     public static @Nullable EventTimeState findInProgress(InputProgress progress) {
         String value = progress.attributes().get(ATTRIBUTE_NAME);
         return value == null
