@@ -94,10 +94,8 @@ The last two campaigns had 7 failures in about 1,130 seeds and 6 in about 700, a
 
 | Cause | Likely fix |
 | --- | --- |
-| A coordinator loses the decision of commit N after the changelog's marker. The session's other producer commits N+1, and the next coordinator aborts N in an output. The tear check starts at the last commit, and the output has had no election | After an election of a coordinator, check the last transaction of each producer |
 | The changelog is truncated past the audit's checkpoint while an output loses its tail. The audit then has no transaction to compare | Halt if the last commit's audited epochs differ and the history is gone |
 | A second loss removes the later transaction by which a fence recognizes a stuck coordinator | None is known. An election of that coordinator should repeat the markers, but this was not tried |
-| `OutputsAreOrdered` fails in a rare run after a truncation inside a transaction | Not diagnosed. The observer may report one output twice |
 
 ## Wrong guesses
 

@@ -168,6 +168,9 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<LeaderChanges> findLeaderChanges(TopicPartition partition, int sinceEpoch, long minOffset);
 
+    /** Returns a number that each election of any transaction coordinator before the call has raised. Fails unless every broker answers. */
+    CompletableFuture<Long> countCoordinatorElections();
+
     /** Returns whether a transaction coordinator knows {@code producerId} as that of a session of this application. */
     default CompletableFuture<Boolean> isSessionProducer(long producerId) {
         return findSessionId(producerId).thenApply(Optional::isPresent);

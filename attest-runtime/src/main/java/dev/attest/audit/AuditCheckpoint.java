@@ -24,9 +24,16 @@ import org.jspecify.annotations.Nullable;
  * States that the results of a task's transactions below the changelog offset {@code position} were present and committed.
  * That stays true whoever writes it, so it is appended outside any transaction, as records that each have some anchors.
  *
+ * @param electionCount a {@link PartitionMonitor#getElectionCount} from before every later transaction
  * @param anchorCount the number of anchors in all records of this checkpoint
  */
-record AuditCheckpoint(UUID changelogId, long position, AuditedEpochs epochs, int anchorCount, List<Output> outputs) {
+record AuditCheckpoint(
+        UUID changelogId,
+        long position,
+        AuditedEpochs epochs,
+        long electionCount,
+        int anchorCount,
+        List<Output> outputs) {
     private static final int FORMAT_VERSION = 1;
     private static final byte[] KEY = "audit".getBytes(StandardCharsets.UTF_8);
     private static final RecordCodec<AuditCheckpoint> CODEC = new RecordCodec<>(AuditCheckpoint.class);
@@ -50,8 +57,9 @@ record AuditCheckpoint(UUID changelogId, long position, AuditedEpochs epochs, in
         static final Anchor NONE = new Anchor(0, 0, 0, -1, 0);
     }
 
-    static AuditCheckpoint create(UUID changelogId, long position, AuditedEpochs epochs, List<Output> outputs) {
-        return new AuditCheckpoint(changelogId, position, epochs, countAnchors(outputs), outputs);
+    static AuditCheckpoint create(
+            UUID changelogId, long position, AuditedEpochs epochs, long electionCount, List<Output> outputs) {
+        return new AuditCheckpoint(changelogId, position, epochs, electionCount, countAnchors(outputs), outputs);
     }
 
     private static int countAnchors(List<Output> outputs) {
@@ -126,6 +134,6 @@ record AuditCheckpoint(UUID changelogId, long position, AuditedEpochs epochs, in
     }
 
     private AuditCheckpoint withOutputs(List<Output> value) {
-        return new AuditCheckpoint(changelogId, position, epochs, anchorCount, value);
+        return new AuditCheckpoint(changelogId, position, epochs, electionCount, anchorCount, value);
     }
 }

@@ -2,6 +2,7 @@ package dev.attest.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.attest.log.BatchHeader;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
 import java.util.ArrayDeque;
@@ -44,14 +45,17 @@ final class LossSearch {
     /** Torn transactions whose records in this partition a repair has repeated. */
     private final Set<TransactionId> superseded = new HashSet<>();
 
-    /** For a torn transaction, the offset of the repair that has committed its commit record. */
+    /** For a transaction that the changelog has aborted, the offset of its repair or of a later commit that includes its input. */
     private final Map<TransactionId, Long> repairOffsets = new HashMap<>();
 
     /** Torn transactions that a repair has completed without repeating their records in this partition. */
     private final Set<TransactionId> completed = new HashSet<>();
 
-    /** Within a span, a producer's earlier transactions precede its intact one, and so do their markers. */
-    private final Set<Long> intactProducerIds = new HashSet<>();
+    /**
+     * By producer ID, the coordinator epoch of its earliest intact transaction's marker. Within a span, its earlier transactions
+     * precede that one, and so do their markers. These are commit markers if that coordinator had begun them.
+     */
+    private final Map<Long, Integer> intactProducers = new HashMap<>();
 
     private long position;
     private long stopOffset;
@@ -98,14 +102,14 @@ final class LossSearch {
     }
 
     private CompletableFuture<Void> checkSpan(Span span) {
-        intactProducerIds.clear();
+        intactProducers.clear();
         position = span.changelogEnd();
         stopOffset = span.changelogStart();
         return history.reader.repeatWhile(() -> position <= stopOffset && !needsPredecessor()
                 ? completedFuture(false)
                 : history.findPrevious(position).thenCompose(previous -> {
                     if (previous.isEmpty()) {
-                        if (needsPredecessor() || (span.isAudited() && intactProducerIds.isEmpty())) {
+                        if (needsPredecessor() || (span.isAudited() && intactProducers.isEmpty())) {
                             addLoss(
                                     0,
                                     lossEnd < 0 ? history.endOffset : lossEnd,
@@ -118,7 +122,12 @@ final class LossSearch {
                     return position < stopOffset && !needsPredecessor()
                             ? completedFuture(false)
                             : history.waitForMarker(previous.get())
-                                    .thenCompose(trace -> checkTransaction(previous.get(), trace, span))
+                                    .thenCompose(trace -> history.findDescendant(previous.get())
+                                            .thenCompose(descendant -> {
+                                                descendant.ifPresent(commit ->
+                                                        repairOffsets.put(previous.get().id, commit.getFirstOffset()));
+                                                return checkTransaction(previous.get(), trace, span);
+                                            }))
                                     .thenApply(done -> true);
                 }));
     }
@@ -144,7 +153,7 @@ final class LossSearch {
                 }
             } else {
                 superseded.addAll(transaction.listRepairedTransactions());
-                if (needsPredecessor() || !intactProducerIds.contains(transaction.id.producerId())) {
+                if (needsPredecessor() || !precedesIntactTransaction(transaction)) {
                     return findDecidedTrace(transaction.id, range)
                             .thenCompose(trace -> lacksOnlyMarker(trace, range)
                                     ? completedFuture(null)
@@ -155,24 +164,41 @@ final class LossSearch {
         return completedFuture(null);
     }
 
+    private boolean precedesIntactTransaction(LoggedTransaction transaction) {
+        int coordinatorEpoch =
+                Objects.requireNonNull(transaction.getLastIndex()).coordinatorEpoch();
+        return coordinatorEpoch >= 0
+                && coordinatorEpoch == intactProducers.getOrDefault(transaction.id.producerId(), -1);
+    }
+
+    /** Returns whether the changelog shows that a coordinator has aborted the confirmed {@code transaction}, which neither a repair nor the {@link TearCheck} covers. */
+    private boolean hasLostDecision(LoggedTransaction transaction) {
+        Trace trace = history.getTrace(transaction);
+        return !completed.contains(transaction.id)
+                && trace.marker() != null
+                && (trace.isAborted() || history.hasOppositeMarker(trace.marker()))
+                && history.hasCommitAfter(transaction);
+    }
+
     private CompletableFuture<Void> judgeTrace(
             LoggedTransaction transaction, long commitOffset, OutputIndex.Range range, Trace trace, Span span) {
         isLossUnbounded = false;
         if (trace.isCommitted()
                 && Objects.requireNonNull(trace.marker()).baseOffset() < span.epochEnd()
                 && (trace.gapEndOffset() >= 0 || trace.hasRecords(range.firstSequence(), range.recordCount()))) {
-            return addIntactProducer(transaction.id.producerId(), span);
+            return addIntactProducer(transaction, span);
         }
         // An abort marker without its records can be the second of two opposite markers.
         boolean isDeleted = trace.gapEndOffset() >= 0
                 && (trace.isCommitted() || trace.batches().isEmpty());
         // Once the search has found a loss, an election at the log start can also have lost what looks deleted.
         if (isDeleted
+                && !hasLostDecision(transaction)
                 && (lossEnd < 0 || span.epochEnd() > logStart)
                 && ((!requiresProof && transaction.getAuditedEpochs() == null)
-                        || !intactProducerIds.isEmpty()
+                        || !intactProducers.isEmpty()
                         || (span.endOffset() <= span.epochEnd() && span.epochEnd() > logStart))) {
-            return addIntactProducer(transaction.id.producerId(), span);
+            return addIntactProducer(transaction, span);
         }
         // The transaction can have followed the election, if its writer's metadata was stale.
         boolean isPresent = trace.isCommitted()
@@ -180,7 +206,10 @@ final class LossSearch {
                         || (trace.gapEndOffset() > span.epochEnd()
                                 && !span.isAudited()
                                 && span.endOffset() < Long.MAX_VALUE));
-        if (!isPresent && (requiresProof || span.epochEnd() < Long.MAX_VALUE)) {
+        if (!isPresent
+                && (requiresProof
+                        || span.epochEnd() < Long.MAX_VALUE
+                        || (trace.isAborted() && !trace.batches().isEmpty()))) {
             addLoss(
                     position,
                     commitOffset + 1,
@@ -195,11 +224,17 @@ final class LossSearch {
     }
 
     /** The markers of other producers can be later, unless a checkpoint before the intact transaction covers them. */
-    private CompletableFuture<Void> addIntactProducer(long producerId, Span span) {
+    private CompletableFuture<Void> addIntactProducer(LoggedTransaction transaction, Span span) {
         if (lacksLostCommit) {
             return completedFuture(null);
         }
-        intactProducerIds.add(producerId);
+        BatchHeader marker = history.getTrace(transaction).marker();
+        // A marker that a worker has written does not raise the producer epoch, and proves nothing about a coordinator.
+        intactProducers.put(
+                transaction.id.producerId(),
+                marker != null && marker.producerEpoch() > transaction.id.producerEpoch()
+                        ? marker.coordinatorEpoch()
+                        : -1);
         long intactOffset = position;
         return !span.isAudited() || stopOffset > 0
                 ? completedFuture(null)

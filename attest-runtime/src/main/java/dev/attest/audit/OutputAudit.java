@@ -7,6 +7,7 @@ import dev.attest.audit.PartitionMonitor.PartitionRange;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
+import dev.attest.store.CommitPoint;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Audits the results of one task in all its output partitions, from its last {@link AuditCheckpoint} on. */
 public final class OutputAudit {
@@ -35,6 +37,7 @@ public final class OutputAudit {
             TaskHistory history,
             LogDescription description,
             PartitionMonitor monitor,
+            DecisionAudit decisions,
             long auditedPosition,
             long markerDeadlineMs,
             CompletableFuture<Void> markerWait,
@@ -55,10 +58,14 @@ public final class OutputAudit {
     private boolean hasCheckpoint;
     private long auditedPosition;
 
+    /** A {@link PartitionMonitor#getElectionCount} from before every transaction from {@link #auditedPosition} on. */
+    private long electionCount;
+
     OutputAudit(LogDescription description, List<String> managedTopics, PartitionMonitor monitor) {
         this.description = description;
         this.managedTopics = new HashSet<>(managedTopics);
         this.monitor = monitor;
+        electionCount = monitor.getElectionCount();
     }
 
     /**
@@ -132,7 +139,8 @@ public final class OutputAudit {
 
     CompletableFuture<List<LostResults>> auditAll(TaskHistory history) {
         return loadHistory(history)
-                .thenCompose(done -> auditPartitions(history, history.reader.getNowMs()))
+                .thenCompose(done -> auditPartitions(
+                        history, history.reader.getNowMs(), /* last= */ null, /* nextElectionCount= */ -1))
                 .thenApply(unaudited -> {
                     if (unaudited.size() > losses.size()) {
                         throw new LogException(
@@ -219,6 +227,10 @@ public final class OutputAudit {
                         .filter(partition -> exists(partition) && !replacedTopics.contains(partition.topic()))
                         .forEach(partition -> getPartition(partition).inheritWrites(history.endOffset));
                 auditedPosition = position;
+                if (!transactions.isEmpty()) {
+                    electionCount =
+                            checkpoint.map(AuditCheckpoint::electionCount).orElse(-1L);
+                }
                 hasCheckpoint = checkpoint.isPresent();
                 isLoaded = true;
             });
@@ -243,8 +255,14 @@ public final class OutputAudit {
         return topic != null && partition.partition() < topic.getPartitionCount();
     }
 
-    /** Audits the transactions of {@code history}, after {@link #loadHistory}, and gives the partitions that have not passed. */
-    CompletableFuture<List<TopicPartition>> auditPartitions(TaskHistory history, long markerDeadlineMs) {
+    /**
+     * Audits the transactions of {@code history}, after {@link #loadHistory}, and gives the partitions that have not passed.
+     *
+     * @param last the owner's last commit in {@code history}, for {@link DecisionAudit#checkChangelog}
+     * @param nextElectionCount a {@link PartitionMonitor#getElectionCount} from before every later transaction
+     */
+    CompletableFuture<List<TopicPartition>> auditPartitions(
+            TaskHistory history, long markerDeadlineMs, @Nullable CommitPoint last, long nextElectionCount) {
         CompletableFuture<Void> markerWait = markerDeadlineMs > history.reader.getNowMs()
                 ? history.reader.waitUntilMs(markerDeadlineMs)
                 : completedFuture(null);
@@ -252,6 +270,7 @@ public final class OutputAudit {
                 history,
                 description,
                 monitor,
+                new DecisionAudit(history, monitor, electionCount),
                 auditedPosition,
                 markerDeadlineMs,
                 markerWait,
@@ -264,10 +283,15 @@ public final class OutputAudit {
                         entry -> entry.getValue()
                                 .auditWrites(round)
                                 .thenApply(isAudited -> isAudited && unaudited.remove(entry.getKey())))
-                .thenApply(done -> {
-                    auditedPosition = unaudited.isEmpty() ? history.endOffset : auditedPosition;
-                    return List.copyOf(unaudited);
-                });
+                .thenCombine(
+                        markerWait.thenCompose(done -> round.decisions().checkChangelog(round.auditedPosition(), last)),
+                        (audited, checked) -> {
+                            if (unaudited.isEmpty()) {
+                                auditedPosition = history.endOffset;
+                                electionCount = nextElectionCount;
+                            }
+                            return List.copyOf(unaudited);
+                        });
     }
 
     /** Makes deleted evidence count against unaudited results from now on. */
@@ -288,7 +312,7 @@ public final class OutputAudit {
                         managedTopics.contains(topic.getKey()),
                         topic.getValue()))
                 .toList();
-        return AuditCheckpoint.create(history.changelogId, history.endOffset, epochs, outputs)
+        return AuditCheckpoint.create(history.changelogId, history.endOffset, epochs, electionCount, outputs)
                 .appendTo(
                         log,
                         history.changelog,

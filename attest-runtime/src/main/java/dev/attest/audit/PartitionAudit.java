@@ -103,7 +103,11 @@ final class PartitionAudit {
     private CompletableFuture<Boolean> compareWrites(
             OutputAudit.Round round, List<Write> writes, PartitionMonitor.State state) {
         recordState(state);
-        return listSuspectSpans(round, writes, state)
+        CompletableFuture<Boolean> mayBeAborted = writes.stream().allMatch(write -> isSuspect(write, state))
+                ? completedFuture(true)
+                : round.decisions().mayHaveLostDecision();
+        return mayBeAborted
+                .thenCompose(isDecisionSuspect -> listSuspectSpans(round, writes, state, isDecisionSuspect))
                 .thenCompose(spans -> spans.isEmpty()
                         ? completedFuture(advanceAnchor(writes, state, state.highWatermark()))
                         : searchLoss(round, spans).thenCompose(loss -> {
@@ -120,9 +124,14 @@ final class PartitionAudit {
                         }));
     }
 
-    /** Gives the transactions that an election can have affected, or that can lack their markers. */
+    /** Returns whether the partition's election can have affected the unaudited {@code write}, or it can lack its markers. */
+    private static boolean isSuspect(Write write, PartitionMonitor.State state) {
+        return write.leaderEpoch() != state.leaderEpoch() || write.endOffset() > state.stableOffset();
+    }
+
+    /** Gives the transactions whose offsets do not prove that they are present and committed. */
     private CompletableFuture<List<LossSearch.Span>> listSuspectSpans(
-            OutputAudit.Round round, List<Write> writes, PartitionMonitor.State state) {
+            OutputAudit.Round round, List<Write> writes, PartitionMonitor.State state, boolean isDecisionSuspect) {
         List<CompletableFuture<LossSearch.Span>> spans = new ArrayList<>();
         Write audited = new Write(anchor.leaderEpoch(), anchor.endOffset(), anchor.changelogEnd());
         long changelogStart = 0;
@@ -130,9 +139,10 @@ final class PartitionAudit {
             long start = changelogStart;
             boolean isAudited = write.equals(audited);
             changelogStart = isAudited ? Math.max(round.auditedPosition(), write.changelogEnd()) : write.changelogEnd();
-            if (write.leaderEpoch() != state.leaderEpoch()
-                    ? write.endOffset() > 0
-                    : !isAudited && write.endOffset() > state.stableOffset()) {
+            if (write.endOffset() > 0
+                    && (isAudited
+                            ? write.leaderEpoch() != state.leaderEpoch()
+                            : isDecisionSuspect || isSuspect(write, state))) {
                 spans.add(round.history()
                         .reader
                         .sendRequest(

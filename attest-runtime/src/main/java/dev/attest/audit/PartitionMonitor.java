@@ -6,6 +6,7 @@ import dev.attest.audit.AuditCheckpoint.Anchor;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
+import dev.attest.runtime.SharedCall;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -55,13 +57,27 @@ public final class PartitionMonitor {
     private final Map<PartitionRange, Entry<Epochs>> rangeEpochs = new LinkedHashMap<>();
     private final Map<PartitionRange, Entry<Map<Integer, Anchor>>> rangeEnds = new LinkedHashMap<>();
     private final Map<TopicPartition, Entry<State>> states = new LinkedHashMap<>();
+    private final AtomicLong electionCount = new AtomicLong(-1);
+    private final SharedCall<Long> electionLookup;
 
     public PartitionMonitor(Log log, LongSupplier clockMs) {
         this.log = log;
         this.clockMs = clockMs;
+        electionLookup = new SharedCall<>(() ->
+                log.countCoordinatorElections().thenApply(count -> electionCount.accumulateAndGet(count, Math::max)));
     }
 
-    /** Like every method, it gives the result of a request that began at or after {@code minRequestMs}. */
+    /** Returns the latest result of {@link #fetchElectionCount}, or -1. */
+    long getElectionCount() {
+        return electionCount.get();
+    }
+
+    /** Gives the result of a {@link Log#countCoordinatorElections} that begins after the call. */
+    CompletableFuture<Long> fetchElectionCount() {
+        return electionLookup.requestResult();
+    }
+
+    /** Like every method with that parameter, it gives the result of a request that began at or after {@code minRequestMs}. */
     CompletableFuture<Integer> findLeaderEpoch(TopicPartition partition, long minRequestMs) {
         return findElections(partition, Integer.MAX_VALUE, minRequestMs).thenApply(LeaderChanges::currentEpoch);
     }

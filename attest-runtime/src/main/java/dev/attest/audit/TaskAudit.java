@@ -100,6 +100,7 @@ public final class TaskAudit {
     private long renewalMs;
     private long sealedCount;
     private long confirmedCount;
+    private long electionCountAtSeal;
 
     public TaskAudit(Changelog changelog, TaskHistory history, OutputTopics topics, Context context) {
         this.changelog = changelog;
@@ -115,6 +116,10 @@ public final class TaskAudit {
                 .getPartitionCount();
         barrierOffset = history.endOffset;
         changelogEnd = barrierOffset;
+        if (context.monitor().getElectionCount() < 0) {
+            // Until it is known, rounds read the markers.
+            var unused = context.monitor().fetchElectionCount();
+        }
         outputs = new OutputAudit(context.description(), context.managedTopics(), context.monitor());
         context.description().topics().forEach((name, topic) -> {
             if (sharedTopics.contains(name)) {
@@ -142,10 +147,15 @@ public final class TaskAudit {
     /**
      * Starts the acquisition's audit, and completes once it is known whether the changelog can have lost commits after {@code last}.
      *
+     * @param tearCheck precedes the audit of the results, which would write commit markers for a torn transaction
      * @param claimMs when the acquisition began
      */
     public CompletableFuture<Void> startAcquisition(
-            TaskHistory history, @Nullable CommitPoint last, NamedResultSearch.@Nullable Inputs inputs, long claimMs) {
+            TaskHistory history,
+            @Nullable CommitPoint last,
+            NamedResultSearch.@Nullable Inputs inputs,
+            CompletableFuture<?> tearCheck,
+            long claimMs) {
         lastCommit = last;
         long commitOffset = last == null ? 0 : last.offset();
         var stated = history.listAuditedEpochs(commitOffset);
@@ -164,7 +174,8 @@ public final class TaskAudit {
                 })
                 .thenCompose(isDue -> isDue
                         ? outputs.loadHistory(history)
-                                .thenCompose(done -> outputs.auditPartitions(history, scheduling.getNowMs()))
+                                .thenCompose(done -> tearCheck)
+                                .thenCompose(done -> auditPartitions(history, scheduling.getNowMs()))
                                 .thenAccept(unaudited -> {})
                         : completedFuture(null));
         return OrphanScope.fetchScope(
@@ -222,6 +233,7 @@ public final class TaskAudit {
     /** Precedes a transaction with results in {@code partitions}, and returns the lowest offset that they may get in each. */
     public Map<TopicPartition, Long> beginWrites(Set<TopicPartition> partitions) {
         sealedCount++;
+        electionCountAtSeal = context.monitor().getElectionCount();
         Map<TopicPartition, Long> minOffsets = new HashMap<>();
         partitions.forEach(partition -> minOffsets.put(
                 partition,
@@ -305,7 +317,7 @@ public final class TaskAudit {
         round = outputs.loadHistory(createHistory(barrierOffset)).thenCompose(loaded -> {
             TaskHistory history = createHistory(changelogEnd);
             CommitPoint coveredCommit = lastCommit;
-            return outputs.auditPartitions(history, markerDeadlineMs).thenCompose(unaudited -> {
+            return auditPartitions(history, markerDeadlineMs).thenCompose(unaudited -> {
                 findBlockedOutput();
                 if (!unaudited.isEmpty()) {
                     if (outputs.getLosses().isEmpty()) {
@@ -325,6 +337,17 @@ public final class TaskAudit {
                         .thenAccept(isStored -> auditedCommit = isStored ? coveredCommit : auditedCommit);
             });
         });
+    }
+
+    /** Requires that {@code history} has all confirmed transactions. */
+    private CompletableFuture<List<TopicPartition>> auditPartitions(TaskHistory history, long markerDeadlineMs) {
+        return outputs.auditPartitions(
+                history,
+                markerDeadlineMs,
+                lastCommit,
+                sealedCount > confirmedCount
+                        ? electionCountAtSeal
+                        : context.monitor().getElectionCount());
     }
 
     private TaskHistory createHistory(long endOffset) {

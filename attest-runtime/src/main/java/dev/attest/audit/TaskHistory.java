@@ -6,6 +6,7 @@ import dev.attest.changelog.Barrier;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
 import dev.attest.log.TransactionId;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.InputProgress;
@@ -131,41 +132,90 @@ public final class TaskHistory {
         return transaction.hasCommitRecord() && getTrace(transaction).isCommitted();
     }
 
-    /** Gives the input positions of {@link #findCommit}, or none if the changelog no longer has that commit or its schema. */
+    /**
+     * Gives the next commit if the changelog has not committed {@code transaction}, although Kafka had confirmed it to its
+     * owner. Requires that the later transactions were read with their markers.
+     */
+    CompletableFuture<Optional<LoggedTransaction>> findDescendant(LoggedTransaction transaction) {
+        long offset = transaction.getFirstOffset();
+        Optional<LoggedTransaction> next = !transaction.hasCommitRecord() || isCommit(transaction)
+                ? Optional.empty()
+                : findNextCommit(transaction).filter(commit -> !hasBarrierBetween(offset, commit.getFirstOffset()));
+        // A fenced session can also write after a barrier, but that leaves no gap in the chain.
+        return next.isEmpty()
+                ? completedFuture(next)
+                : findHeader(offset)
+                        .thenCompose(before -> findHeader(next.get().getFirstOffset() + 1)
+                                .thenApply(after -> next.filter(commit -> after.isPresent()
+                                        && after.get().sequence()
+                                                > before.map(header -> header.sequence() + 1)
+                                                        .orElse(hasFirstCommit() ? 1 : Long.MAX_VALUE))));
+    }
+
+    /** Requires that the changelog was read back to its start. */
+    private boolean hasFirstCommit() {
+        return !batches.hasGapAfter(0) && mirroredEndOffset == 0;
+    }
+
+    boolean hasCommitAfter(LoggedTransaction transaction) {
+        return findNextCommit(transaction).isPresent();
+    }
+
+    private Optional<LoggedTransaction> findNextCommit(LoggedTransaction transaction) {
+        return transactions.tailMap(transaction.getFirstOffset(), false).values().stream()
+                .filter(later -> later.getFirstOffset() < endOffset && isCommit(later))
+                .findFirst();
+    }
+
+    /** Gives the input positions of {@link #findHeader}, or none. */
     CompletableFuture<InputProgress> findProgress(long offset) {
-        List<InputProgress> decoded = new ArrayList<>(List.of(InputProgress.INITIAL));
+        return findHeader(offset)
+                .thenApply(header -> header.map(CommitHeader::progress).orElse(InputProgress.INITIAL));
+    }
+
+    /** Gives the header of {@link #findCommit}, unless the changelog no longer has that commit or its schema. */
+    private CompletableFuture<Optional<CommitHeader>> findHeader(long offset) {
         CommitRecordDecoder decoder = new CommitRecordDecoder();
         AtomicLong schemaOffset = new AtomicLong(-1);
-        Function<Optional<LoggedTransaction>, CompletableFuture<Void>> decodeCommit = commit -> commit.isEmpty()
-                ? completedFuture(null)
-                : batches.readRecords(getTrace(commit.get()), (record, sequence) -> {
-                    try {
-                        var result = record.key() == null ? decoder.addPart(record.offset(), record.value()) : null;
-                        if (result != null) {
-                            decoded.set(0, result.record().getHeader().progress());
+        Function<LoggedTransaction, CompletableFuture<Optional<CommitHeader>>> decodeCommit = commit -> {
+            List<CommitHeader> decoded = new ArrayList<>();
+            return batches.readRecords(getTrace(commit), (record, sequence) -> {
+                        try {
+                            var result = record.key() == null ? decoder.addPart(record.offset(), record.value()) : null;
+                            if (result != null) {
+                                decoded.add(0, result.record().getHeader());
+                            }
+                        } catch (MissingSchemaException e) {
+                            schemaOffset.set(e.getSchemaOffset());
+                        } catch (CorruptionException e) {
+                            decoder.discardParts();
                         }
-                    } catch (MissingSchemaException e) {
-                        schemaOffset.set(e.getSchemaOffset());
-                    } catch (CorruptionException e) {
-                        decoder.discardParts();
-                    }
-                });
+                    })
+                    .thenApply(done -> decoded.stream().findFirst());
+        };
+        // The schema is in the first commit from its offset on, which the changelog can have aborted.
+        Supplier<CompletableFuture<Void>> decodeSchema = () -> readTransactions(schemaOffset.get())
+                .thenApply(later -> later.stream()
+                        .filter(candidate ->
+                                candidate.getFirstOffset() >= schemaOffset.get() && candidate.hasCommitRecord())
+                        .iterator())
+                .thenCompose(candidates -> reader.repeatWhile(() -> {
+                    LoggedTransaction candidate = candidates.hasNext() ? candidates.next() : null;
+                    return candidate == null
+                            ? completedFuture(false)
+                            : decodeCommit.apply(candidate).thenApply(header -> !isCommit(candidate));
+                }));
         return findCommit(offset)
                 .thenCompose(commit -> commit.isEmpty()
                         ? completedFuture(commit)
                         : findPrevious(commit.get().getFirstOffset() + 1))
-                .thenCompose(commit -> decodeCommit
-                        .apply(commit)
-                        .thenCompose(done -> schemaOffset.get() < 0
-                                ? completedFuture(null)
-                                : readTransactions(schemaOffset.get())
-                                        .thenApply(later -> later.stream()
-                                                .filter(candidate -> candidate.getFirstOffset() >= schemaOffset.get()
-                                                        && isCommit(candidate))
-                                                .findFirst())
-                                        .thenCompose(decodeCommit)
-                                        .thenCompose(hasSchema -> decodeCommit.apply(commit))))
-                .thenApply(done -> decoded.get(0));
+                .thenCompose(commit -> commit.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : decodeCommit
+                                .apply(commit.get())
+                                .thenCompose(header -> schemaOffset.get() < 0
+                                        ? completedFuture(header)
+                                        : decodeSchema.get().thenCompose(done -> decodeCommit.apply(commit.get()))));
     }
 
     /** Gives the latest checkpoint. */
@@ -214,7 +264,19 @@ public final class TaskHistory {
                 : completedFuture(trace);
     }
 
-    boolean hasBarrierBetween(long firstOffset, long lastOffset) {
+    /**
+     * A power loss can remove a decision that the first coordinator had replicated. The abort of the producer's next
+     * transaction has a higher producer epoch than {@code first}, and a barrier's writer has checked the markers before it.
+     */
+    boolean hasOppositeMarker(BatchHeader first) {
+        return batches.getBatches(first.producerId()).tailMap(first.baseOffset(), false).values().stream()
+                .takeWhile(batch -> batch.isMarker() && !hasBarrierBetween(first.baseOffset(), batch.baseOffset()))
+                .anyMatch(marker -> marker.producerEpoch() == first.producerEpoch()
+                        && marker.coordinatorEpoch() > first.coordinatorEpoch()
+                        && marker.kind() != first.kind());
+    }
+
+    private boolean hasBarrierBetween(long firstOffset, long lastOffset) {
         return !barrierOffsets.subSet(firstOffset, lastOffset).isEmpty();
     }
 }

@@ -53,7 +53,7 @@ public final class TearCheck {
             if (marker == null || (index == null && !isUnindexedCommit(transaction, trace))) {
                 return completedFuture(!trace.isCommitted());
             }
-            boolean hasConflict = hasOppositeMarker(marker);
+            boolean hasConflict = history.hasOppositeMarker(marker);
             // A coordinator that was elected before the transaction began writes markers only for a replicated
             // decision.
             // A worker's repair of a skipped marker does not raise the producer epoch, and repeats an old coordinator
@@ -81,18 +81,5 @@ public final class TearCheck {
         return !outputs.exclusive().isEmpty()
                 && transaction.predatesCheckpoints()
                 && (trace.isCommitted() || transaction.getOutputOffsets().equals(OutputOffsets.EMPTY));
-    }
-
-    /**
-     * A power loss can remove a decision that the first coordinator had replicated. The abort of the producer's next
-     * transaction has a higher producer epoch than {@code first}, and a barrier's writer has checked the markers before it.
-     */
-    private boolean hasOppositeMarker(BatchHeader first) {
-        return history.batches.getBatches(first.producerId()).tailMap(first.baseOffset(), false).values().stream()
-                .takeWhile(
-                        batch -> batch.isMarker() && !history.hasBarrierBetween(first.baseOffset(), batch.baseOffset()))
-                .anyMatch(marker -> marker.producerEpoch() == first.producerEpoch()
-                        && marker.coordinatorEpoch() > first.coordinatorEpoch()
-                        && marker.kind() != first.kind());
     }
 }

@@ -171,9 +171,10 @@ public final class EvidenceVerification {
                             monitor.getDescription(),
                             program.getTopics().managed(),
                             auditIntervalMs));
+            var tear = TearCheck.findTear(history, last == null ? 0 : last.offset(), outputs);
             checks = new Checks(
                     audit,
-                    TearCheck.findTear(history, last == null ? 0 : last.offset(), outputs),
+                    tear,
                     audit.startAcquisition(
                             history,
                             last,
@@ -186,6 +187,7 @@ public final class EvidenceVerification {
                                                     ? InputProgress.INITIAL
                                                     : last.header().progress(),
                                             program.hasHeldInput()),
+                            tear,
                             claimMs));
         }
         return checks;

@@ -77,10 +77,16 @@ final class TornShares {
         List<ConsumerRecord<byte[], byte[]>> outputs =
                 records.stream().filter(this::isOutput).toList();
         UUID author = sessionId;
-        // Damage can make the repair impossible or larger. The oracle then judges the results.
+        TopicPartition changelog = new TopicPartition(environment.getTopics().getChangelog(), task);
+        // Damage can make the repair impossible or larger. The oracle then judges the results. A transaction with
+        // another
+        // commit record has computed its outputs again.
         if (torn != null
                 && (!history.isLogDamaged()
-                        || contents.entrySet().stream().anyMatch(torn.missing().entrySet()::contains))) {
+                        || (contents.entrySet().stream().anyMatch(torn.missing().entrySet()::contains)
+                                && (!contents.containsKey(changelog)
+                                        || contents.get(changelog)
+                                                .equals(torn.missing().get(changelog)))))) {
             author = torn.sessionId();
             Invariant.require(
                     history.isLogDamaged() || contents.equals(torn.missing()),

@@ -391,6 +391,17 @@ class UnreplicatedCoordinatorIT {
     }
 
     @Test
+    void electionOfACoordinatorRaisesTheCount() {
+        electCoordinator(1);
+        long count = fixture.waitFor(log.countCoordinatorElections());
+        assertThat(fixture.waitFor(log.countCoordinatorElections())).isEqualTo(count);
+
+        electCoordinator(2);
+
+        assertThat(fixture.waitFor(log.countCoordinatorElections())).isGreaterThan(count);
+    }
+
+    @Test
     void clockOfABrokerThatLeadsNoPartitionOfTheApplicationIsRead() {
         electCoordinator(2);
         var probes = await().until(() -> log.createClockProbes().join(), found -> found.containsKey(2));

@@ -81,6 +81,7 @@ public final class KafkaLog implements Log {
     private final CoordinatorClocks clocks;
     private final FenceWarmUp fenceWarmUp;
     private final ClusterInspector inspector;
+    private final BrokerSurvey brokerSurvey;
     private final PartitionCountCheck partitionCounts;
     private final OffsetPublisher offsetPublisher;
     private final ReceiptPublisher receiptPublisher;
@@ -120,7 +121,8 @@ public final class KafkaLog implements Log {
                 requests, BACKGROUND_CONNECTION, () -> topics.getTransactionalId(UUID.randomUUID()) + "-clock-");
         fenceWarmUp = new FenceWarmUp(coordinators);
         inspector = new ClusterInspector(requests);
-        partitionCounts = new PartitionCountCheck(requests, CONTROLLER_CONNECTION, PARTITION_COUNT_CONNECTION);
+        brokerSurvey = new BrokerSurvey(requests, PARTITION_COUNT_CONNECTION);
+        partitionCounts = new PartitionCountCheck(brokerSurvey, CONTROLLER_CONNECTION);
         publishedOffsets = new PublishedOffsetLookup(requests, topics.applicationId());
         receiptPublisher = new ReceiptPublisher(requests, publishedOffsets, topics.applicationId());
         stateFlag = new StateFlag(
@@ -476,6 +478,13 @@ public final class KafkaLog implements Log {
         return Futures.translateFailure(
                 "find the leader epochs of " + partition,
                 () -> LeaderEpochLookup.findLeaderChanges(requests, partition, sinceEpoch, minOffset));
+    }
+
+    @Override
+    public CompletableFuture<Long> countCoordinatorElections() {
+        return Futures.translateFailure(
+                "find the leader epochs of " + ClusterState.TRANSACTION_LOG,
+                () -> brokerSurvey.sumLeaderEpochs(ClusterState.TRANSACTION_LOG));
     }
 
     @Override

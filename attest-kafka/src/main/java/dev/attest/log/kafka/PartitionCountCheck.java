@@ -8,13 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
 import org.apache.kafka.common.requests.CreatePartitionsResponse;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Finds partitions that were added to a topic. One broker's metadata can be older than a producer's, so this asks the
@@ -25,7 +22,7 @@ final class PartitionCountCheck {
     private static final long CONTROLLER_RETRY_DELAY_MS = 30_000;
 
     private final RequestLoop loop;
-    private final RequestLoop.Policy policy;
+    private final BrokerSurvey survey;
     private final RequestLoop.Policy controllerPolicy;
 
     /** Cleared when the ACL Alter on a topic is missing, which the brokers would log for each request. */
@@ -34,10 +31,10 @@ final class PartitionCountCheck {
     private volatile long controllerRetryAtMs = Long.MIN_VALUE;
 
     /** A request that waits for the controller, or exceeds its quota, blocks the connection {@code controllerConnectionIndex}. */
-    PartitionCountCheck(RequestLoop loop, int controllerConnectionIndex, int connectionIndex) {
-        this.loop = loop;
+    PartitionCountCheck(BrokerSurvey survey, int controllerConnectionIndex) {
+        this.survey = survey;
+        loop = survey.loop();
         controllerPolicy = new RequestLoop.Policy(controllerConnectionIndex, TIMEOUT_MS, /* isRepeatable= */ true);
-        policy = new RequestLoop.Policy(connectionIndex, TIMEOUT_MS, /* isRepeatable= */ true);
     }
 
     CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount) {
@@ -58,19 +55,13 @@ final class PartitionCountCheck {
 
     /** Returns, by broker ID, a request that shows whether {@link #askAllBrokers} could reach that broker. */
     CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
-        return requestBrokers(Route.ANY_BROKER).thenApply(metadata -> {
+        return survey.requestMetadata(Route.ANY_BROKER, List.of()).thenApply(metadata -> {
             Map<Integer, Supplier<CompletableFuture<?>>> probes = new HashMap<>();
-            metadata.brokers().forEach(broker -> probes.put(broker.id(), () -> requestBrokers(connections -> broker)));
+            metadata.brokers()
+                    .forEach(broker ->
+                            probes.put(broker.id(), () -> survey.requestMetadata(connections -> broker, List.of())));
             return probes;
         });
-    }
-
-    private CompletableFuture<MetadataResponse> requestBrokers(Route route) {
-        return loop.call(
-                route,
-                policy,
-                new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
-                MetadataResponse.class::cast);
     }
 
     /** Validates the addition of one partition, which changes nothing. Brokers forward no read to the controller. */
@@ -99,16 +90,10 @@ final class PartitionCountCheck {
     }
 
     private CompletableFuture<Boolean> askAllBrokers(String topic, int partitionCount) {
-        return requestBrokers(Route.ANY_BROKER)
-                .thenCompose(metadata -> metadata.brokers().stream()
-                        .map(broker -> askBroker(broker, topic, partitionCount))
-                        .reduce((first, second) -> first.thenCombine(second, Boolean::logicalOr))
-                        .orElseThrow());
-    }
-
-    private CompletableFuture<Boolean> askBroker(Node broker, String topic, int partitionCount) {
-        return new ClusterInspector(loop)
-                .describeLastPartition(connections -> broker, policy, topic, partitionCount)
-                .thenApply(description -> description.partitions().size() > 1);
+        return survey.askAllBrokers(
+                broker -> new ClusterInspector(loop)
+                        .describeLastPartition(broker, survey.policy(), topic, partitionCount)
+                        .thenApply(description -> description.partitions().size() > 1),
+                Boolean::logicalOr);
     }
 }

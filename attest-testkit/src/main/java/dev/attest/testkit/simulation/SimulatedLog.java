@@ -332,6 +332,14 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Long> countCoordinatorElections() {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "transactions"),
+                DELIVERY_TIMEOUT_MS,
+                () -> cluster.getTransactionLog().getElectionCount());
+    }
+
+    @Override
     public CompletableFuture<Optional<UUID>> findSessionId(long producerId) {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "transactions"),

@@ -30,6 +30,7 @@ public final class SimulatedTransaction {
     private boolean isReloaded;
     private boolean hasDelayedMarker;
     private Predicate<TopicPartition> hasSecondMarker = partition -> false;
+    private Predicate<TopicPartition> isMarkerWithheld = partition -> false;
 
     /** {@code onCompletion} runs after the last marker. */
     SimulatedTransaction(SimulatedCluster cluster, @Nullable UUID sessionId, TransactionId id, Runnable onCompletion) {
@@ -72,6 +73,10 @@ public final class SimulatedTransaction {
 
     TransactionId getId() {
         return id;
+    }
+
+    void withholdMarkers(Predicate<TopicPartition> isWithheld) {
+        isMarkerWithheld = isWithheld;
     }
 
     void abortAfterDelayedMarker(Predicate<TopicPartition> hasMarker) {
@@ -168,7 +173,7 @@ public final class SimulatedTransaction {
 
     /** A marker has the next epoch. Kafka's coordinator sends no further marker after one whose epoch is refused. */
     private void writeMarker(SimulatedPartition partition, boolean isCommit, int coordinatorEpoch) {
-        if (isAbandoned) {
+        if (isAbandoned || isMarkerWithheld.test(partition.getName())) {
             return;
         }
         TransactionId markerId =

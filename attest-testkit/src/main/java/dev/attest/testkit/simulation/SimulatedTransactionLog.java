@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
@@ -34,6 +35,8 @@ public final class SimulatedTransactionLog {
 
     private final Set<UUID> sessionsAtEpochLimit = new HashSet<>();
     private @Nullable Predicate<TopicPartition> hasDelayedMarker;
+    private @Nullable Predicate<TopicPartition> isMarkerWithheld;
+    private CompletableFuture<Runnable> decisionLoss = new CompletableFuture<>();
     private final UndoLog<TransactionalId> records = new UndoLog<>();
     private boolean isFollowerPaused;
     private long electionCount;
@@ -114,6 +117,26 @@ public final class SimulatedTransactionLog {
         Predicate<TopicPartition> taken = hasDelayedMarker;
         hasDelayedMarker = null;
         return taken;
+    }
+
+    /**
+     * Withholds the selected markers of the next commit with records in several partitions. Gives, at that commit, the
+     * election of a coordinator that lacks its decision.
+     */
+    public CompletableFuture<Runnable> withholdMarkers(Predicate<TopicPartition> isWithheld) {
+        isMarkerWithheld = isWithheld;
+        decisionLoss = new CompletableFuture<>();
+        return decisionLoss;
+    }
+
+    /** Precedes the record of the commit of {@code transaction}. */
+    void applyWithheldMarkers(TransactionalId id, SimulatedTransaction transaction) {
+        if (isMarkerWithheld != null && transaction.countWrittenPartitions() >= 2) {
+            transaction.withholdMarkers(isMarkerWithheld);
+            isMarkerWithheld = null;
+            long offset = getEndOffset();
+            decisionLoss.complete(() -> truncateTo(offset, id.getProducerId()::equals));
+        }
     }
 
     public boolean hasPendingTear() {

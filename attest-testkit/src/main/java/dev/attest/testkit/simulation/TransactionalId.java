@@ -167,6 +167,7 @@ final class TransactionalId {
                 requireCurrent(id);
             }
         }
+        cluster.getTransactionLog().applyWithheldMarkers(this, transaction);
         writeState(TransactionState.PREPARE_COMMIT, getEpoch() + 1, transaction);
         transaction.commit();
         return true;
