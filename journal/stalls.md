@@ -39,4 +39,5 @@ and 1,052 ns before and 969, 1,123 and 1,092 ns after: no difference above the n
 | `ReconnectTest` once saw a stall of 2,848 ms | In 8 of 99 seeds, idle tasks returned before the thread had been without tasks, so the old session's stall lasted 5 s more | A running task that waits for nothing ends it |
 | Output gaps of 20 and 33 s in two chaos runs | No stall: the load had ended, and the script waited for its last broker fault before it sent again. Each gap ends about 4 s after that | None |
 | A lost tail of the control topic stopped all tasks | Offsets in placements and claims become ambiguous | The worker fences the sessions that it knows, and is replaced within its process. Reloading in place would have needed a reset in each user of an offset |
+| A model reviewer saw no stall in `attest status` for tasks whose fence never ended | The first guess was that each new claim restarts the timer. The logs showed 74 s over seven claims, and a restart with each *move*: two stalled workers passed the tasks back and forth every 10 s | A copy that follows the changelog keeps the stall's age while it measures a lag. A worker without a copy still starts at 0 |
 | An idle worker with 91 tasks ran 766 jobs a second, which a looser check had excused | Each merge freed memory, and all tasks reloaded filters for it | Sets ignore a rise of their share below 25% (443 jobs), and merges are limited to 40 a second (below the limit of 300). The strict check is back |

@@ -9,6 +9,7 @@ import dev.attest.log.kafka.KafkaLog;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.peer.tls.TlsPeerNetwork;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.SpeedProbe;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectories;
@@ -17,6 +18,7 @@ import dev.attest.store.StoreException;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.io.LocalFileSystem;
 import dev.attest.task.WorkerListener;
+import dev.attest.worker.SystemSpeedProbe;
 import dev.attest.worker.WorkerEnvironment;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -40,7 +42,8 @@ record WorkerResources(
         SplittableRandom random,
         PeerNetwork peers,
         TransferSettings transferSettings,
-        SnapshotService snapshots)
+        SnapshotService snapshots,
+        SpeedProbe speedProbe)
         implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerResources.class);
     private static final long CLOSE_TIMEOUT_MS = 10_000;
@@ -71,7 +74,10 @@ record WorkerResources(
                     random,
                     TlsPeerNetwork.open(config.getPeerSettings()),
                     config.getTransferSettings(),
-                    new SnapshotService(config.getSnapshotSettings()));
+                    new SnapshotService(config.getSnapshotSettings()),
+                    new SystemSpeedProbe(
+                            config.getWorkerSettings().threadCount(),
+                            () -> StateDirectories.readUncachedBlock(getDirectoryPath(config))));
         } catch (RuntimeException e) {
             var unused = log.thenAccept(Log::close);
             if (directory != null) {
@@ -84,7 +90,16 @@ record WorkerResources(
 
     WorkerEnvironment createEnvironment(WorkerListener listener, FirstStartOptions firstStart) {
         return new WorkerEnvironment(
-                log, directory, Clock.SYSTEM, random, listener, peers, transferSettings, firstStart, snapshots);
+                log,
+                directory,
+                Clock.SYSTEM,
+                random,
+                listener,
+                peers,
+                transferSettings,
+                firstStart,
+                snapshots,
+                speedProbe);
     }
 
     @Override
@@ -118,11 +133,14 @@ record WorkerResources(
         }
     }
 
+    private static Path getDirectoryPath(AttestConfig config) {
+        return config.getStateDirectory().resolve(config.getApplicationId());
+    }
+
     private static StateDirectory openDirectory(
             AttestConfig config, StoreOptions options, Executor background, RandomGenerator random) {
-        Path path = config.getStateDirectory().resolve(config.getApplicationId());
         try {
-            return StateDirectories.open(new LocalFileSystem(), path, options, background, random);
+            return StateDirectories.open(new LocalFileSystem(), getDirectoryPath(config), options, background, random);
         } catch (StoreException e) {
             throw new ConfigurationException("Cannot use " + AttestConfig.STATE_DIR + ": " + e.getMessage(), e);
         }

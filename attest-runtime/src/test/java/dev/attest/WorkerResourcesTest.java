@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.runtime.SnapshotSettings;
+import dev.attest.runtime.SpeedProbe;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectory;
@@ -26,7 +27,8 @@ class WorkerResourcesTest {
                 new SplittableRandom(1),
                 PeerNetwork.DISABLED,
                 TransferSettings.DEFAULT,
-                new SnapshotService(SnapshotSettings.DEFAULT));
+                new SnapshotService(SnapshotSettings.DEFAULT),
+                SpeedProbe.DISABLED);
         try {
             assertThat(CompletableFuture.runAsync(resources::close, job -> new Thread(job).start()))
                     .succeedsWithin(Duration.ofMinutes(1));

@@ -7,6 +7,7 @@ import dev.attest.runtime.MajorityClock;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.UnsupportedFormatException;
 import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -40,7 +41,7 @@ public final class Election {
     private final long intervalMs;
     private final long timeoutMs;
     private final double jitterFraction;
-    private LeaderHeartbeat latest = new LeaderHeartbeat(List.of(), 0, 0, 0, 0, List.of(), 0);
+    private LeaderHeartbeat latest = new LeaderHeartbeat(List.of(), 0, 0, 0, 0, List.of(), 0, List.of());
     private long readOffset = -1;
     private long readMs;
     private long ownOffsetAtMajorityMs;
@@ -103,7 +104,8 @@ public final class Election {
             return LeaderHeartbeat.decode(record.value());
         } catch (CorruptionException | UnsupportedFormatException e) {
             LOGGER.warn("Cannot read the leader heartbeat at offset {}: {}", record.offset(), e.getMessage());
-            return new LeaderHeartbeat(List.of(), 0, context.clock().getEpochMs(), latest.term(), 0, List.of(), 0);
+            return new LeaderHeartbeat(
+                    List.of(), 0, context.clock().getEpochMs(), latest.term(), 0, List.of(), 0, List.of());
         }
     }
 
@@ -126,7 +128,16 @@ public final class Election {
 
     /** Returns whether this worker should probe the brokers for another. The succession does so for tasks without a standby. */
     boolean isWitness() {
-        return latest.probedTasks().stream()
+        return couldReceiveAny(latest.probedTasks());
+    }
+
+    /** Returns whether this worker should measure its speed, for a comparison with a slow worker. */
+    public boolean isSpeedRequested() {
+        return couldReceiveAny(latest.comparedTasks());
+    }
+
+    private boolean couldReceiveAny(List<Integer> partitions) {
+        return partitions.stream()
                 .anyMatch(partition -> latest.succession().contains(context.worker())
                         || context.control().getTask(partition).isStandby(context.worker()));
     }
@@ -181,11 +192,13 @@ public final class Election {
                         : listProbedTasks(members),
                 MajorityClock.findMajorityEpochMs(members.stream()
                         .map(member -> member.estimateEpochMs(nowMs))
-                        .toList()));
+                        .toList()),
+                listComparedTasks(members));
         if (needsReports
                 || nowMs - sentMs >= intervalMs
                 || !next.succession().equals(latest.succession())
-                || !latest.probedTasks().containsAll(next.probedTasks())) {
+                || !latest.probedTasks().containsAll(next.probedTasks())
+                || !latest.comparedTasks().containsAll(next.comparedTasks())) {
             pendingAppend = context.ownership().writer().append(next.encode());
             sentMs = nowMs;
             requestSentMs = needsReports ? nowMs : requestSentMs;
@@ -197,6 +210,16 @@ public final class Election {
                 .filter(member -> !member.getReachability().unreachable().isEmpty())
                 .flatMap(member -> member.getCopies().values().stream())
                 .filter(Heartbeat::hasMovableStall)
+                .map(CopyReport::partition)
+                .limit(MAX_PROBED_TASK_COUNT)
+                .toList();
+    }
+
+    private static List<Integer> listComparedTasks(List<Member> members) {
+        return members.stream()
+                .filter(Member::needsSpeedComparison)
+                .flatMap(member -> member.getCopies().values().stream())
+                .filter(copy -> copy.phase() == PhaseName.RUNNING)
                 .map(CopyReport::partition)
                 .limit(MAX_PROBED_TASK_COUNT)
                 .toList();

@@ -16,6 +16,8 @@ final class FailureScore {
         SUSPICION(1, 14),
         WRONG_VERDICT(6, 14),
         STALL(2, 8),
+        /** The end of a period in which a slow CPU or disk has cost a worker its tasks. */
+        DEGRADATION(1, 8),
         /** No new copy advances, as on a full disk, or a copy is foreign or keeps failing. A retry stalls no task. */
         STORAGE(4, 5);
 

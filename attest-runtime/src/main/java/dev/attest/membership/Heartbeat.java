@@ -3,6 +3,7 @@ package dev.attest.membership;
 import dev.attest.control.WireReader;
 import dev.attest.control.WireWriter;
 import dev.attest.control.WorkerId;
+import dev.attest.runtime.Speed;
 import dev.attest.runtime.Stall;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
@@ -58,6 +59,9 @@ public record Heartbeat(
 
     private static final Tag WALL_CLOCK = Tag.createOptional(7);
 
+    /** The components of a {@link SpeedReport}. */
+    private static final Tag SPEED = Tag.createOptional(8);
+
     /** The characters that the verdict reasons and stall details of one heartbeat share, which keeps it below Kafka's default size limit. */
     private static final int MAX_REASONS_LENGTH = 250_000;
 
@@ -72,6 +76,7 @@ public record Heartbeat(
      * What changes rarely or is large.
      *
      * @param intervalMs the sender's {@code heartbeat.interval.ms}, or 0 if unknown
+     * @param speed see {@link WorkerReport#speed}
      */
     public record Details(
             String workerName,
@@ -79,16 +84,19 @@ public record Heartbeat(
             int threadCount,
             List<CopyReport> copies,
             Reachability reachability,
-            int intervalMs) {
-        /** Creates details with an unknown {@code intervalMs}. */
+            int intervalMs,
+            @Nullable SpeedReport speed) {
+        /** Creates details with an unknown {@code intervalMs} and {@code speed}. */
         public Details(
                 String workerName, String zone, int threadCount, List<CopyReport> copies, Reachability reachability) {
-            this(workerName, zone, threadCount, copies, reachability, 0);
+            this(workerName, zone, threadCount, copies, reachability, 0, null);
         }
 
         /** Returns whether {@code next} differs in more than offsets, counters and durations. */
         boolean hasStateChanged(Details next) {
-            if (copies.size() != next.copies.size() || !reachability.equals(next.reachability)) {
+            if (copies.size() != next.copies.size()
+                    || !reachability.equals(next.reachability)
+                    || SpeedReport.hasStateChanged(speed, next.speed)) {
                 return true;
             }
             for (int i = 0; i < copies.size(); i++) {
@@ -151,6 +159,10 @@ public record Heartbeat(
         if (details.intervalMs() > 0) {
             writer.writeTagged(INTERVAL, field -> field.writeLong(details.intervalMs()));
         }
+        SpeedReport speed = details.speed();
+        if (speed != null) {
+            writer.writeTagged(SPEED, field -> writeSpeed(field, speed));
+        }
         Reachability reachability = details.reachability();
         if (!reachability.equals(Reachability.UNKNOWN)) {
             writer.writeTagged(
@@ -158,6 +170,15 @@ public record Heartbeat(
                     field -> field.writeList(reachability.reachable(), id -> field.writeLong(id))
                             .writeList(reachability.unreachable(), id -> field.writeLong(id)));
         }
+    }
+
+    private static void writeSpeed(WireWriter writer, SpeedReport report) {
+        writer.writeLong(report.speed().cpuPercent())
+                .writeLong(report.speed().readMicros())
+                .writeLong(report.isRecent() ? 1 : 0)
+                .writeLong(report.isBottleneck() ? 1 : 0)
+                .writeLong(report.waitMs())
+                .writeLong(report.recordsPerSecond());
     }
 
     private static void writePartitions(WireWriter writer, Tag tag, Details details, Predicate<CopyReport> condition) {
@@ -218,7 +239,7 @@ public record Heartbeat(
         long stalledMs = reader.readLong();
         List<Details> details = reader.readList(() -> readDetails(reader));
         reader.checkEnd(
-                STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL, TRANSFERS, PENDING_WARM_UPS, WALL_CLOCK);
+                STALLS, REACHABILITY, UNCHECKED_PARTITIONING, INTERVAL, TRANSFERS, PENDING_WARM_UPS, WALL_CLOCK, SPEED);
         return new Heartbeat(
                 worker,
                 uptimeMs,
@@ -250,7 +271,17 @@ public record Heartbeat(
                 details.threadCount(),
                 copies,
                 reachability,
-                reader.readTagged(INTERVAL, WireReader::readCount).orElse(0));
+                reader.readTagged(INTERVAL, WireReader::readCount).orElse(0),
+                reader.readTagged(SPEED, Heartbeat::readSpeed).orElse(null));
+    }
+
+    private static SpeedReport readSpeed(WireReader reader) {
+        return new SpeedReport(
+                new Speed(reader.readCount(), reader.readCount()),
+                reader.readLong() != 0,
+                reader.readLong() != 0,
+                reader.readLong(),
+                reader.readLong());
     }
 
     private static Set<Integer> readPartitions(WireReader reader, Tag tag) {

@@ -105,7 +105,8 @@ public final class HeartbeatSender {
                 settings.threadCount(),
                 report.copies(),
                 probe.poll(isStalled, election.isWitness(), nowMs),
-                (int) Math.min(Integer.MAX_VALUE, settings.heartbeatIntervalMs()));
+                (int) Math.min(Integer.MAX_VALUE, settings.heartbeatIntervalMs()),
+                report.speed());
     }
 
     private void send(long nowMs, Heartbeat.Details latest, long stalledMs) {
@@ -114,6 +115,9 @@ public final class HeartbeatSender {
         if (areDetailsRequested
                 || nowMs - changeMs < context.timing().detailsIntervalMs()
                 || nowMs - detailsSentMs >= context.timing().detailsIntervalMs()
+                || (latest.speed() != null
+                        && latest.speed().isBottleneck()
+                        && latest.speed().isLagging())
                 || latest.copies().stream().anyMatch(HeartbeatSender::isRestoring)) {
             details = latest;
             detailsSentMs = nowMs;

@@ -21,6 +21,7 @@ import java.util.List;
  * @param reportRequestId changes when every worker should send its details
  * @param probedTasks stalled tasks whose standbys should run their {@link BrokerProbe}; a tagged field of version 2
  * @param majorityEpochMs the wall clock on which most workers agree, or 0; a tagged field too
+ * @param comparedTasks tasks of slow workers, whose standbys should measure their speed; a tagged field too
  */
 public record LeaderHeartbeat(
         List<WorkerId> succession,
@@ -29,9 +30,11 @@ public record LeaderHeartbeat(
         int term,
         int reportRequestId,
         List<Integer> probedTasks,
-        long majorityEpochMs) {
+        long majorityEpochMs,
+        List<Integer> comparedTasks) {
     private static final Tag PROBED_TASKS = Tag.createOptional(1);
     private static final Tag MAJORITY_CLOCK = Tag.createOptional(2);
+    private static final Tag COMPARED_TASKS = Tag.createOptional(3);
 
     /** Returns whether this one counts after {@code earlier}, which precedes it in the log. */
     public boolean supersedes(LeaderHeartbeat earlier) {
@@ -40,10 +43,8 @@ public record LeaderHeartbeat(
 
     ControlRecord.LeaderHeartbeatRecord encode() {
         WireWriter writer = new WireWriter(FeatureLevel.LATEST.getFormatVersion());
-        if (!probedTasks.isEmpty()) {
-            writer.writeTagged(
-                    PROBED_TASKS, field -> field.writeList(probedTasks, partition -> field.writeLong(partition)));
-        }
+        writeTasks(writer, PROBED_TASKS, probedTasks);
+        writeTasks(writer, COMPARED_TASKS, comparedTasks);
         if (majorityEpochMs != 0) {
             writer.writeTagged(MAJORITY_CLOCK, field -> field.writeLong(majorityEpochMs));
         }
@@ -52,6 +53,16 @@ public record LeaderHeartbeat(
                 .writeLong(epochMs)
                 .writeLong(((long) term << Integer.SIZE) | Integer.toUnsignedLong(reportRequestId))
                 .toByteArray());
+    }
+
+    private static void writeTasks(WireWriter writer, Tag tag, List<Integer> partitions) {
+        if (!partitions.isEmpty()) {
+            writer.writeTagged(tag, field -> field.writeList(partitions, partition -> field.writeLong(partition)));
+        }
+    }
+
+    private static List<Integer> readTasks(WireReader reader, Tag tag) {
+        return reader.readTagged(tag, field -> field.readList(field::readCount)).orElse(List.of());
     }
 
     /**
@@ -67,16 +78,15 @@ public record LeaderHeartbeat(
         int workerCount = reader.readCount();
         long epochMs = reader.readLong();
         long counters = reader.readLong();
-        reader.checkEnd(PROBED_TASKS, MAJORITY_CLOCK);
-        List<Integer> probedTasks = reader.readTagged(PROBED_TASKS, field -> field.readList(field::readCount))
-                .orElse(List.of());
+        reader.checkEnd(PROBED_TASKS, MAJORITY_CLOCK, COMPARED_TASKS);
         return new LeaderHeartbeat(
                 succession,
                 workerCount,
                 epochMs,
                 (int) (counters >> Integer.SIZE),
                 (int) counters,
-                probedTasks,
-                reader.readTagged(MAJORITY_CLOCK, WireReader::readLong).orElse(0L));
+                readTasks(reader, PROBED_TASKS),
+                reader.readTagged(MAJORITY_CLOCK, WireReader::readLong).orElse(0L),
+                readTasks(reader, COMPARED_TASKS));
     }
 }

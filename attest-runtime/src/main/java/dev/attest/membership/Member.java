@@ -205,6 +205,25 @@ public final class Member {
         return details;
     }
 
+    public @Nullable SpeedReport getSpeedReport() {
+        return details == null ? null : details.speed();
+    }
+
+    /** See {@link SpeedReport#isLagging}. */
+    public boolean isLagging() {
+        SpeedReport report = getSpeedReport();
+        return report != null && report.isLagging();
+    }
+
+    boolean needsSpeedComparison() {
+        SpeedReport report = getSpeedReport();
+        return report != null && report.needsComparison();
+    }
+
+    void recordDegradation(long nowMs) {
+        score.addFailure(FailureScore.Failure.DEGRADATION, 0, nowMs);
+    }
+
     public String getZone() {
         return details == null ? "" : details.zone();
     }

@@ -27,6 +27,7 @@ public final class Membership {
     private final long intervalMs;
     private final long timeoutMs;
     private final Map<WorkerId, Member> members = new LinkedHashMap<>();
+    private final DegradationDetector degradation;
     private boolean hasEcho;
     private long firstEchoMs;
     private long echoSentMs;
@@ -45,6 +46,7 @@ public final class Membership {
     public Membership(MembershipContext context, long selfStartMs) {
         this.context = context;
         this.selfStartMs = selfStartMs;
+        degradation = new DegradationDetector(context);
         clusterStartEndMs = selfStartMs + context.timing().clusterStartMs();
         echoReadMs = context.clock().getMonotonicMs();
         intervalMs = context.settings().heartbeatIntervalMs();
@@ -257,6 +259,16 @@ public final class Membership {
                 changeCount++;
             }
         }
+    }
+
+    /** Updates the verdicts of {@link #isDegraded}. */
+    public void detectDegradation(long nowMs) {
+        degradation.updateVerdicts(listLiveMembers(), nowMs);
+    }
+
+    /** Returns whether {@code member} should give its tasks to faster workers, and get none back. */
+    public boolean isDegraded(Member member) {
+        return degradation.isDegraded(member);
     }
 
     /** Returns whether {@code member} misses a broker that another member misses too, and that none reaches. */

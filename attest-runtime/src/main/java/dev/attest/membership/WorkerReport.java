@@ -2,6 +2,7 @@ package dev.attest.membership;
 
 import dev.attest.task.CopyReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker tells the coordinator.
@@ -10,5 +11,10 @@ import java.util.List;
  *     for which its checks on Kafka have failed
  * @param isLeaving whether it is shutting down and waits for its tasks to be handed over
  * @param copies every copy on its disk, closed ones included, in partition order
+ * @param speed null until it has measured its speed
  */
-public record WorkerReport(long stalledMs, boolean isLeaving, List<CopyReport> copies) {}
+public record WorkerReport(
+        long stalledMs,
+        boolean isLeaving,
+        List<CopyReport> copies,
+        @Nullable SpeedReport speed) {}

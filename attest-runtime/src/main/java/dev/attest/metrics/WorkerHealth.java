@@ -1,8 +1,10 @@
 package dev.attest.metrics;
 
 import dev.attest.config.AttestConfig;
+import dev.attest.membership.SpeedReport;
 import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
 import dev.attest.worker.WorkerStatus;
 import java.util.Optional;
 
@@ -25,7 +27,7 @@ public final class WorkerHealth {
     }
 
     /**
-     * Returns why a rolling restart should not go on to the next worker: this one is not a member, does not commit, or
+     * Returns why a rolling restart should not go on to the next worker: this one is not a member, is too slow, does not commit, or
      * has a copy that is stalled, is halted, still reads its changelog or awaits the warm-up.
      */
     public Optional<String> findReadinessProblem(WorkerStatus status) {
@@ -34,6 +36,14 @@ public final class WorkerHealth {
         }
         if (!status.hasJoined() || status.report().isLeaving()) {
             return Optional.of(status.hasJoined() ? "the worker is leaving" : "the worker has not joined");
+        }
+        SpeedReport speed = status.report().speed();
+        if (speed != null
+                && speed.isBottleneck()
+                && (speed.waitMs() > progressTimeoutMs
+                        || status.report().copies().stream().noneMatch(copy -> copy.phase() == PhaseName.RUNNING))) {
+            return Optional.of("the worker is too slow for its tasks: "
+                    + speed.speed().getCause() + ": " + speed.speed().describeCause());
         }
         for (CopyReport copy : status.report().copies()) {
             Stall stall = copy.stall();

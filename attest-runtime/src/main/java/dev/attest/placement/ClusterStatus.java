@@ -2,6 +2,7 @@ package dev.attest.placement;
 
 import dev.attest.control.UpgradeStatus;
 import dev.attest.control.WorkerId;
+import dev.attest.runtime.Speed;
 import dev.attest.task.CopyReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public record ClusterStatus(
      * A live worker. See {@link WorkerReport} for {@code stalledMs} and {@code isLeaving}.
      *
      * @param isAwaitingAgreement whether it refuses tasks until its definition is agreed
+     * @param bottleneck its speed if that has made input wait and has not recovered, and else null
      */
     public record Worker(
             WorkerId id,
@@ -34,7 +36,8 @@ public record ClusterStatus(
             long stalledMs,
             boolean isLeaving,
             boolean isAwaitingAgreement,
-            Peer peer) {}
+            Peer peer,
+            @Nullable Speed bottleneck) {}
 
     /**
      * A worker's peer port.

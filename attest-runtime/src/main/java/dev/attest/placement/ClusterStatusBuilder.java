@@ -83,7 +83,10 @@ final class ClusterStatusBuilder {
                             heartbeat.stalledMs(),
                             refusesTasks && !isAwaitingAgreement,
                             isAwaitingAgreement,
-                            peer));
+                            peer,
+                            details.speed() != null && details.speed().isBottleneck()
+                                    ? details.speed().speed()
+                                    : null));
             details.copies().forEach(copy -> reports.put(new CopyKey(heartbeat.worker(), copy.partition()), copy));
         }
     }

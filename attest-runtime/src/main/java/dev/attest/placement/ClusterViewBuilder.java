@@ -100,7 +100,7 @@ final class ClusterViewBuilder {
         }
         Status status = member.getState() instanceof MemberState.Leaving
                 ? Status.LEAVING
-                : member.isQuarantined(nowMs) ? Status.QUARANTINED : Status.AVAILABLE;
+                : member.isQuarantined(nowMs) || membership.isDegraded(member) ? Status.QUARANTINED : Status.AVAILABLE;
         long laggingMs = member.getLaggingMs(nowMs);
         return new WorkerView(
                 member.getId(),
@@ -111,7 +111,9 @@ final class ClusterViewBuilder {
                 member.listBlockedPartitions(nowMs),
                 details.reachability(),
                 member.missesBrokersSince(cutStartMs),
-                laggingMs >= 0 && laggingMs < settings.maxCatchUpMs());
+                laggingMs >= 0 && laggingMs < settings.maxCatchUpMs(),
+                details.speed(),
+                membership.isDegraded(member));
     }
 
     /**

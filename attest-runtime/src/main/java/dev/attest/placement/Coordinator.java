@@ -1,5 +1,6 @@
 package dev.attest.placement;
 
+import dev.attest.membership.Member;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
@@ -63,6 +64,7 @@ final class Coordinator {
         }
         leaders.refresh(nowMs);
         membership.detectStalls(leaders.getLastFailureMs(nowMs), nowMs);
+        membership.detectDegradation(nowMs);
         reconciledChangeCount = countChanges();
         writer.removeFinishedWrites();
         if (isPlanDue && membership.getObservedMs() >= LoadTracker.WARM_UP_MS) {
@@ -142,6 +144,7 @@ final class Coordinator {
         if (!loads.areWeightsKnown(membership.getObservedMs())) {
             return membership.getObservedMs() < LoadTracker.WARM_UP_MS ? Scope.REPAIR : Scope.FILL_NEW_WORKERS;
         }
-        return Scope.OPTIMIZE;
+        // No move helps if all workers lag, and their lags, which the weights include, are stale.
+        return membership.listLiveMembers().stream().allMatch(Member::isLagging) ? Scope.FILL_NEW_WORKERS : Scope.OPTIMIZE;
     }
 }

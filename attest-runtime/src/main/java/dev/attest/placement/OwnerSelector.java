@@ -49,10 +49,22 @@ final class OwnerSelector {
             }
         } else if (owner.isCutOff() && owner.reports(task, Heartbeat::hasMovableStall)) {
             handOver(assignment, owner, worker -> canAdvanceInstead(task, owner, worker));
+        } else if (owner.isDegraded() && owner.hasPhase(task, PhaseName.RUNNING)) {
+            relieveOwner(assignment, owner);
         } else if (assignment.isOwnerRestoring()) {
             raceOwner(assignment, owner);
         } else if (owner.hasPhase(task, PhaseName.RESTORING) || owner.hasPhase(task, PhaseName.STANDBY)) {
             cancelTransferIfBehind(assignment, owner);
+        }
+    }
+
+    /** It waits for the standbys' measurements, so that it builds a further copy only if none of them is faster. */
+    private void relieveOwner(Assignment assignment, WorkerView owner) {
+        if (assignment.standbys.stream().noneMatch(worker -> worker.isAvailable() && !worker.hasRecentSpeed())) {
+            handOver(
+                    assignment,
+                    owner,
+                    worker -> worker.isAvailable() && !worker.missesBroker() && worker.isMuchFasterThan(owner));
         }
     }
 
@@ -125,7 +137,8 @@ final class OwnerSelector {
         // A leaving owner still runs the task. It does not wait for transfers of other tasks, which defer the warm-up.
         boolean awaitsWarmUp =
                 owner.status() == Status.LEAVING && best.isWarmUpPending(task) && !best.isReceivingFiles();
-        if ((best.isCaughtUp(task) && !awaitsWarmUp)
+        boolean lacksCapacity = owner.isDegraded() && owner.acceptsTasks() && best.isLagging();
+        if ((best.isCaughtUp(task) && !awaitsWarmUp && !lacksCapacity)
                 || owner.hasPhase(task, PhaseName.HALTED)
                 || (!owner.hasCopy(task) && best.getOffset(task) >= owner.getOffset(task))) {
             setOwner(assignment, best);
@@ -179,6 +192,7 @@ final class OwnerSelector {
                 .filter(worker -> worker.getOffset(task) >= 0 || assignment.standbys.contains(worker))
                 .min(Comparator.<WorkerView>comparingInt(worker -> rankCopy(assignment, worker, restarted))
                         .thenComparing(WorkerView::missesBroker)
+                        .thenComparing(WorkerView::isDegraded)
                         .thenComparingLong(worker -> worker.isCaughtUp(task) ? 0 : -worker.getOffset(task))
                         .thenComparing(worker -> worker.isWarmUpPending(task))
                         .thenComparing(worker -> assignment.target.indexOf(worker) != 0)

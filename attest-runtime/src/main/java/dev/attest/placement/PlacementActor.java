@@ -125,6 +125,11 @@ public final class PlacementActor implements Actor, AutoCloseable {
         return Math.min(delayMs, sender.sendIfDue(context.clock().getMonotonicMs(), election));
     }
 
+    /** See {@link Election#isSpeedRequested}. */
+    public boolean isSpeedRequested() {
+        return election.isSpeedRequested();
+    }
+
     public boolean isCoordinator() {
         return election.hasLease(context.clock().getMonotonicMs());
     }

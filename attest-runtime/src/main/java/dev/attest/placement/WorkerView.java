@@ -2,11 +2,13 @@ package dev.attest.placement;
 
 import dev.attest.control.WorkerId;
 import dev.attest.membership.Reachability;
+import dev.attest.membership.SpeedReport;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker process in a {@link ClusterView}. Views are equal if their IDs are.
@@ -15,6 +17,7 @@ import java.util.function.Predicate;
  * @param blockedPartitions the tasks whose copies on it are quarantined
  * @param isCutOff whether it has missed a broker for long enough to lose its stalled tasks
  * @param isCatchingUp whether it has recently fallen behind with its input
+ * @param isDegraded whether its {@code speed} is a bottleneck that most other workers do not have
  */
 record WorkerView(
         WorkerId id,
@@ -25,7 +28,9 @@ record WorkerView(
         Set<Integer> blockedPartitions,
         Reachability reachability,
         boolean isCutOff,
-        boolean isCatchingUp) {
+        boolean isCatchingUp,
+        @Nullable SpeedReport speed,
+        boolean isDegraded) {
     /** What its {@link MemberState} and its failure score mean for placement. */
     enum Status {
         /** Has neither reported its copies nor timed out. Its tasks stay where they are. */
@@ -41,7 +46,7 @@ record WorkerView(
     }
 
     static WorkerView createWithoutCopies(WorkerId id, Status status, String zone) {
-        return new WorkerView(id, status, zone, 1, Map.of(), Set.of(), Reachability.UNKNOWN, false, false);
+        return new WorkerView(id, status, zone, 1, Map.of(), Set.of(), Reachability.UNKNOWN, false, false, null, false);
     }
 
     boolean isAvailable() {
@@ -54,6 +59,21 @@ record WorkerView(
 
     boolean hasFailed() {
         return status == Status.ABSENT || status == Status.GONE;
+    }
+
+    boolean hasRecentSpeed() {
+        return speed != null && speed.isRecent();
+    }
+
+    boolean isLagging() {
+        return speed != null && speed.isLagging();
+    }
+
+    boolean isMuchFasterThan(WorkerView other) {
+        return speed != null
+                && speed.isRecent()
+                && other.speed != null
+                && speed.speed().isMuchFasterThan(other.speed.speed());
     }
 
     boolean missesBroker() {

@@ -54,7 +54,9 @@ public record Stall(Cause cause, String detail, long durationMs, boolean isMovab
         UPGRADE_PENDING(25, false),
         CLOCK_DISAGREEMENT(27, false),
         STAGE_PENDING(31, false),
-        OPEN_OUTPUT_TRANSACTION(32, false);
+        OPEN_OUTPUT_TRANSACTION(32, false),
+        SLOW_CPU(40, true),
+        SLOW_DISK(41, true);
 
         private final int code;
         private final boolean canBeLocal;

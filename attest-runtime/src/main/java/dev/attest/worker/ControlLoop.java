@@ -69,6 +69,7 @@ final class ControlLoop extends Loop {
     private final List<TaskLoop> taskLoops;
     private final TaskDispatcher dispatcher;
     private final OverloadDetector overload = new OverloadDetector();
+    private final SpeedMonitor speed;
     private final QueryRouter queries;
     private final LostControlTail lostTail;
     private final RestoreWatch restoreWatch;
@@ -153,6 +154,7 @@ final class ControlLoop extends Loop {
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
                 .limit(settings.threadCount())
                 .toList();
+        speed = new SpeedMonitor(environment.speedProbe(), this);
         drain = new StageDrain(context, this);
         lostTail = new LostControlTail(control, context, nonces);
         restoreWatch = new RestoreWatch(environment.snapshots(), settings.applicationId());
@@ -221,7 +223,7 @@ final class ControlLoop extends Loop {
         for (TaskLoop loop : taskLoops) {
             stalledSinceMs = Math.min(stalledSinceMs, loop.getStalledSinceMs());
         }
-        return new WorkerReport(nowMs - stalledSinceMs, refusesTasks, copies);
+        return new WorkerReport(nowMs - stalledSinceMs, refusesTasks, copies, speed.getReport());
     }
 
     /**
@@ -256,14 +258,9 @@ final class ControlLoop extends Loop {
         }
         if (getNowMs() >= nextWatchMs) {
             nextWatchMs = Clock.computeNextTickMs(getNowMs(), ProgressWatch.UPDATE_INTERVAL_MS);
-            dispatcher.getSlots().forEach(slot -> slot.watchProgress(getNowMs()));
-
-            context.transfers()
-                    .getThrottle()
-                    .startPeriod(overload.detectOverload(dispatcher.getSlots().stream()
-                            .map(TaskSlot::getReport)
-                            .toList()));
+            watchProgress();
         }
+        speed.poll(placement != null && placement.isSpeedRequested());
         if (placement != null && exitAnnouncement == null) {
             lostTail.poll(this);
             context.truncationAudit().poll(context.monitor().getChangelog(), this);
@@ -287,6 +284,18 @@ final class ControlLoop extends Loop {
             nextBalanceMs = getNowMs() + BALANCE_INTERVAL_MS;
             dispatcher.balanceLoops();
         }
+    }
+
+    private void watchProgress() {
+        long longestWaitMs = 0;
+        List<CopyReport> copies = new ArrayList<>();
+        for (TaskSlot slot : dispatcher.getSlots()) {
+            slot.watchProgress(speed.findBottleneck(), getNowMs());
+            longestWaitMs = Math.max(longestWaitMs, slot.getWaitMs());
+            copies.add(slot.getReport());
+        }
+        speed.recordLoad(copies, longestWaitMs);
+        context.transfers().getThrottle().startPeriod(overload.detectOverload(copies));
     }
 
     /** Only a new worker creates lost topics, and runs under their new identity. */

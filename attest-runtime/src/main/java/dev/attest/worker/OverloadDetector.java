@@ -10,8 +10,13 @@ import java.util.Set;
 /** Decides from periodic reports whether a worker's running tasks need the time that new copies would use. */
 final class OverloadDetector {
     /** The stalls that a busy core or disk can cause. */
-    private static final Set<Stall.Cause> LOAD_CAUSES =
-            Set.of(Stall.Cause.BACKLOG, Stall.Cause.COMMIT_PENDING, Stall.Cause.DISK, Stall.Cause.PROCESSOR_HANGING);
+    private static final Set<Stall.Cause> LOAD_CAUSES = Set.of(
+            Stall.Cause.BACKLOG,
+            Stall.Cause.COMMIT_PENDING,
+            Stall.Cause.DISK,
+            Stall.Cause.PROCESSOR_HANGING,
+            Stall.Cause.SLOW_CPU,
+            Stall.Cause.SLOW_DISK);
 
     private long previousProcessedCount;
 

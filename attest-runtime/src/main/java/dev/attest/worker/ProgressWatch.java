@@ -4,7 +4,9 @@ import dev.attest.log.InputLag;
 import dev.attest.program.RecordId;
 import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.Speed;
 import dev.attest.runtime.Stall;
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
@@ -36,13 +38,30 @@ final class ProgressWatch {
     private static final Set<Stall.Cause> APPEND_WAITS =
             Set.of(Stall.Cause.FENCE_PENDING, Stall.Cause.SUSPENDED, Stall.Cause.UNKNOWN);
 
+    /** The waits that a slow CPU or disk prolongs. */
+    private static final Set<Stall.Cause> WORK_WAITS = Set.of(
+            Stall.Cause.BACKLOG,
+            Stall.Cause.COMMIT_PENDING,
+            Stall.Cause.DISK,
+            Stall.Cause.PROCESSOR_HANGING,
+            Stall.Cause.UNKNOWN);
+
+    private final InputWait inputWait = new InputWait();
     private final int partition;
     private final WorkerContext context;
     private volatile @Nullable Stall stall;
     private volatile long measuredLag = UNKNOWN_LAG;
     private @Nullable InputProgress committed;
+
+    /** The last {@link #committed} that was not null. */
+    private @Nullable InputProgress lastKnownProgress;
+
     private @Nullable CompletableFuture<Long> lookup;
     private Stall.@Nullable Cause loggedCause;
+    private long followedMs = Long.MIN_VALUE / 2;
+    private Stall.@Nullable Cause lastCause;
+    private long causeSinceMs;
+    private long waitMs;
     private long nextLookupMs;
     private long nextLogMs = Long.MIN_VALUE;
     private long pendingSinceMs = Long.MAX_VALUE;
@@ -63,8 +82,18 @@ final class ProgressWatch {
         return report.withStall(current).withInputLag(isKnown ? lag : UNKNOWN_LAG);
     }
 
-    /** {@code threadTimeMs} is when the task's thread last began or ended a step. */
-    void update(CopyReport report, TaskActivity activity, long threadTimeMs, long nowMs) {
+    /** Returns for how long the input of a running task has waited for this worker. */
+    long getWaitMs() {
+        return waitMs;
+    }
+
+    /**
+     * Takes the latest state of the task.
+     *
+     * @param bottleneck see {@link SpeedMonitor#findBottleneck}
+     * @param threadTimeMs when the task's thread last began or ended a step
+     */
+    void update(CopyReport report, TaskActivity activity, @Nullable Speed bottleneck, long threadTimeMs, long nowMs) {
         boolean isOwner = context.ownership()
                 .control()
                 .getTask(partition)
@@ -75,6 +104,9 @@ final class ProgressWatch {
             lookup = null;
             measuredLag = UNKNOWN_LAG;
             nextLookupMs = nowMs + MIN_STALL_MS;
+        }
+        if (committed != null && !committed.equals(lastKnownProgress)) {
+            lastKnownProgress = committed;
             pendingSinceMs = Long.MAX_VALUE;
         }
         measureLag(nowMs);
@@ -96,9 +128,14 @@ final class ProgressWatch {
         boolean canBeOwner = isOwner
                 || report.phase() == PhaseName.SUSPENDED
                 || (report.phase() == PhaseName.HALTED && context.monitor().hasControlFault());
-        if (blocker == null || !canBeOwner) {
+        Stall found = null;
+        if (canBeOwner || report.isCaughtUpStandby() || report.changelogLag() == 0) {
+            followedMs = nowMs;
+        }
+        if (!canBeOwner) {
+            trackOwnersStall(nowMs);
+        } else if (blocker == null) {
             pendingSinceMs = Long.MAX_VALUE;
-            stall = null;
         } else {
             pendingSinceMs = Math.min(pendingSinceMs, nowMs);
             // Input waits for up to one commit interval by design.
@@ -108,9 +145,50 @@ final class ProgressWatch {
             // The next cause continues this stall.
             pendingSinceMs = Math.min(pendingSinceMs, nowMs - durationMs);
             Stall latest = blocker.withDuration(durationMs);
-            stall = durationMs >= MIN_STALL_MS || latest.isSignificant() ? latest : null;
+            found = durationMs >= MIN_STALL_MS || latest.isSignificant() ? latest : null;
         }
+        waitMs = measureWaitMs(report, blocker, nowMs);
+        boolean hasOwnCause = detectLastingCause(found, nowMs);
+        stall = bottleneck == null || waitMs < MIN_STALL_MS || hasOwnCause
+                ? found
+                : new Stall(bottleneck.getCause(), bottleneck.describeCause(), waitMs);
         logChange(nowMs);
+    }
+
+    /** Returns whether {@code found} has had one cause for long. On a slow worker, a task's waits take turns. */
+    private boolean detectLastingCause(@Nullable Stall found, long nowMs) {
+        Stall.Cause cause = found == null ? null : found.cause();
+        causeSinceMs = cause == lastCause ? causeSinceMs : nowMs;
+        lastCause = cause;
+        return found != null
+                && cause != Stall.Cause.BACKLOG
+                && found.withDuration(nowMs - causeSinceMs).isSignificant();
+    }
+
+    /** A stall continues when its task moves here, unless this copy can have missed a commit. */
+    private void trackOwnersStall(long nowMs) {
+        if (measuredLag == 0 || nowMs - followedMs > LOOKUP_INTERVAL_MS) {
+            pendingSinceMs = Long.MAX_VALUE;
+        } else if (measuredLag > 0) {
+            pendingSinceMs = Math.min(pendingSinceMs, nowMs);
+        }
+    }
+
+    /** The lag omits staged input, which has waited at least since {@link #pendingSinceMs}. */
+    private long measureWaitMs(CopyReport report, @Nullable Stall blocker, long nowMs) {
+        if (committed == null
+                || report.phase() != PhaseName.RUNNING
+                || (blocker != null && !WORK_WAITS.contains(blocker.cause()))) {
+            inputWait.reset();
+            return 0;
+        }
+        long offset = committed.positions().values().stream()
+                .mapToLong(InputPosition::offset)
+                .sum();
+        long availableMs = Math.max(
+                inputWait.measureWaitMs(offset, offset + Math.max(report.inputLag(), measuredLag), nowMs),
+                nowMs - Math.min(nowMs, pendingSinceMs));
+        return Math.max(0, availableMs - context.settings().commitIntervalMs());
     }
 
     /** A standby measures too, so that the lag of a task whose owner is down still has a source. */

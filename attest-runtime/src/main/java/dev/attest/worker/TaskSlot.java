@@ -1,10 +1,12 @@
 package dev.attest.worker;
 
 import dev.attest.runtime.Scheduling;
+import dev.attest.runtime.Speed;
 import dev.attest.task.CopyReport;
 import dev.attest.task.Task;
 import dev.attest.task.TaskReporter;
 import dev.attest.task.WorkerContext;
+import org.jspecify.annotations.Nullable;
 
 /** A task and the loop that should step it. The control thread chooses; the current loop hands the task over. */
 final class TaskSlot {
@@ -46,8 +48,12 @@ final class TaskSlot {
         return watch.completeReport(task.getReporter().getReport());
     }
 
-    void watchProgress(long nowMs) {
+    long getWaitMs() {
+        return watch.getWaitMs();
+    }
+
+    void watchProgress(@Nullable Speed bottleneck, long nowMs) {
         TaskReporter reporter = task.getReporter();
-        watch.update(reporter.getReport(), reporter.getActivity(), host.getNowMs(), nowMs);
+        watch.update(reporter.getReport(), reporter.getActivity(), bottleneck, host.getNowMs(), nowMs);
     }
 }

@@ -5,6 +5,7 @@ import dev.attest.log.Log;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.SnapshotSettings;
+import dev.attest.runtime.SpeedProbe;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.snapshot.SnapshotService;
 import dev.attest.store.StateDirectory;
@@ -21,8 +22,9 @@ public record WorkerEnvironment(
         PeerNetwork peers,
         TransferSettings transferSettings,
         FirstStartOptions firstStart,
-        SnapshotService snapshots) {
-    /** Describes a worker without a snapshot store. */
+        SnapshotService snapshots,
+        SpeedProbe speedProbe) {
+    /** Describes a worker without a snapshot store, which does not measure its speed. */
     public WorkerEnvironment(
             Log log,
             StateDirectory directory,
@@ -41,7 +43,8 @@ public record WorkerEnvironment(
                 peers,
                 transferSettings,
                 firstStart,
-                new SnapshotService(SnapshotSettings.DEFAULT));
+                new SnapshotService(SnapshotSettings.DEFAULT),
+                SpeedProbe.DISABLED);
     }
 
     public WorkerEnvironment(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.WorkerId;
+import dev.attest.runtime.Speed;
 import dev.attest.runtime.Stall;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.TransferProgress;
@@ -51,6 +52,23 @@ class WireFormatTest {
     }
 
     @Test
+    void speedAndComparedTasksSurviveEncoding() {
+        SpeedReport speed = new SpeedReport(new Speed(10, 20_000), false, true, 1_500, 40_000);
+        Heartbeat heartbeat = new Heartbeat(
+                WORKER,
+                10,
+                Heartbeat.State.ACTIVE,
+                0,
+                new Heartbeat.Details("n", "z", 2, List.of(COPY), Reachability.UNKNOWN, 0, speed),
+                0);
+        LeaderHeartbeat leaderHeartbeat =
+                new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(7), 0, List.of(8, 9));
+
+        assertThat(Heartbeat.decode(heartbeat.encode())).isEqualTo(heartbeat);
+        assertThat(LeaderHeartbeat.decode(leaderHeartbeat.encode())).isEqualTo(leaderHeartbeat);
+    }
+
+    @Test
     void heartbeatMatchesFormatVersion1() {
         byte[] expected = HexFormat.of()
                 .parseHex("01" + WORKER_HEX + "140216" + "01016e017a04" + "010a060c010e" + "01020172" + "021012");
@@ -60,7 +78,7 @@ class WireFormatTest {
 
     @Test
     void leaderHeartbeatMatchesFormatVersion1() {
-        LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(), 0);
+        LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(), 0, List.of());
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "020406");
 
         assertThat(LeaderHeartbeat.decode(new ControlRecord.LeaderHeartbeatRecord(expected)))
@@ -69,7 +87,7 @@ class WireFormatTest {
 
     @Test
     void leaderHeartbeatHoldsTermInUpperHalfOfLastInteger() {
-        LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 1, 3, List.of(), 0);
+        LeaderHeartbeat leaderHeartbeat = new LeaderHeartbeat(List.of(WORKER), 1, 2, 1, 3, List.of(), 0, List.of());
         byte[] expected = HexFormat.of().parseHex("0101" + WORKER_HEX + "0204" + "8680808020");
 
         assertThat(LeaderHeartbeat.decode(new ControlRecord.LeaderHeartbeatRecord(expected)))
@@ -153,7 +171,7 @@ class WireFormatTest {
 
     @Test
     void leaderHeartbeatHoldsProbedTasks() {
-        LeaderHeartbeat expected = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(7), 0);
+        LeaderHeartbeat expected = new LeaderHeartbeat(List.of(WORKER), 1, 2, 0, 3, List.of(7), 0, List.of());
 
         assertThat(LeaderHeartbeat.decode(expected.encode())).isEqualTo(expected);
     }

@@ -127,7 +127,7 @@ class WorkerMonitoringTest {
                 true,
                 null,
                 unresponsiveMs,
-                new WorkerReport(stalledMs, false, List.of(copy)),
+                new WorkerReport(stalledMs, false, List.of(copy), null),
                 7,
                 Map.of("control", new Traffic(5, 600, 700)));
     }

@@ -159,6 +159,8 @@ final class ModelCluster {
                         blockedPartitions,
                         Reachability.UNKNOWN,
                         false,
+                        false,
+                        null,
                         false);
     }
 

@@ -2,6 +2,8 @@ package dev.attest.store;
 
 import dev.attest.store.engine.LockedStateDirectory;
 import dev.attest.store.io.FileSystem;
+import dev.attest.store.io.LocalFileSystem;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -23,5 +25,18 @@ public final class StateDirectories {
             Executor background,
             RandomGenerator random) {
         return new LockedStateDirectory(fileSystem, applicationDirectory, options, background, random);
+    }
+
+    /**
+     * Reads one block of an open, local {@code applicationDirectory} from its device, so that the caller can time that.
+     *
+     * @throws StoreException on an I/O error
+     */
+    public static void readUncachedBlock(Path applicationDirectory) {
+        try {
+            LocalFileSystem.readUncachedBlock(applicationDirectory.resolve(LockedStateDirectory.ID_FILE_NAME));
+        } catch (IOException e) {
+            throw new StoreException("cannot read state directory " + applicationDirectory + ": " + e, e);
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.attest.cli.status;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.attest.runtime.Speed;
 import dev.attest.runtime.Stall;
 import dev.attest.store.TransferProgress;
 import dev.attest.task.Verdict;
@@ -57,6 +58,9 @@ final class StatusJson {
         json.writeBooleanField("leaving", row.worker().isLeaving());
         json.writeNumberField("uptime_ms", row.worker().uptimeMs());
         json.writeNumberField("stalled_ms", row.worker().stalledMs());
+        Speed bottleneck = row.worker().bottleneck();
+        json.writeStringField(
+                "bottleneck", bottleneck == null ? null : bottleneck.getCause().name());
         json.writeNumberField("running_tasks", row.runningCount());
         json.writeNumberField("standby_tasks", row.standbyCount());
         json.writeStringField("peer_address", row.worker().peer().address());

@@ -2,12 +2,14 @@ package dev.attest.cli.status;
 
 import dev.attest.cli.TextTable;
 import dev.attest.placement.ClusterStatus;
+import dev.attest.runtime.Speed;
 import dev.attest.runtime.Stall;
 import dev.attest.task.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a status for a terminal. */
 final class StatusTable {
@@ -32,7 +34,8 @@ final class StatusTable {
                             uptime.toSecondsPart()),
                     (row.isCoordinator() ? "coordinator" : "member")
                             + (row.worker().isLeaving() ? ", leaving" : "")
-                            + (row.worker().isAwaitingAgreement() ? ", upgrade pending" : ""),
+                            + (row.worker().isAwaitingAgreement() ? ", upgrade pending" : "")
+                            + formatBottleneck(row.worker().bottleneck()),
                     formatPeer(row.worker().peer()));
         }
         boolean hasUnknownLag = status.tasks().stream().anyMatch(task -> task.inputLag() < 0);
@@ -63,6 +66,10 @@ final class StatusTable {
                         .collect(Collectors.joining()),
                 workers,
                 formatTasks(status.tasks()) + (status.countStalledTasks() == 0 ? "" : formatStalls(status.tasks())));
+    }
+
+    private static String formatBottleneck(@Nullable Speed bottleneck) {
+        return bottleneck == null ? "" : ", " + bottleneck.getCause() + ": " + bottleneck.describeCause();
     }
 
     private static String formatPeer(ClusterStatus.Peer peer) {

@@ -32,7 +32,8 @@ final class SampleStatus {
                         0,
                         false,
                         false,
-                        new ClusterStatus.Peer("127.0.0.1:" + (7000 + index), false)))
+                        new ClusterStatus.Peer("127.0.0.1:" + (7000 + index), false),
+                        null))
                 .toList();
         List<ClusterStatus.Task> tasks = IntStream.range(0, TASK_COUNT)
                 .mapToObj(partition -> createTask(partition, workers))

@@ -64,7 +64,7 @@ class StatusFormatTest {
         ClusterStatus cluster = new ClusterStatus(
                 id,
                 List.of(new ClusterStatus.Worker(
-                        id, "w", "", 1, 0, 0, false, true, new ClusterStatus.Peer(null, false))),
+                        id, "w", "", 1, 0, 0, false, true, new ClusterStatus.Peer(null, false), null)),
                 List.of(new ClusterStatus.Task(0, 0, null, List.of(), null)),
                 new UpgradeStatus(3, List.of()),
                 List.of());

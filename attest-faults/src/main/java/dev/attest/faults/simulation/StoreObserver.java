@@ -76,11 +76,11 @@ final class StoreObserver implements InvocationHandler {
         return result;
     }
 
-    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    static <T> T createProxy(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 
-    private static @Nullable Object invokeTarget(Object target, Method method, Object[] arguments) throws Throwable {
+    static @Nullable Object invokeTarget(Object target, Method method, Object[] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException e) {

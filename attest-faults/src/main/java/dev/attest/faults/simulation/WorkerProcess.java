@@ -45,6 +45,7 @@ final class WorkerProcess {
     private ResponseFilter responseFilter;
     private TransferSettings transferSettings;
     private final SkewedClock clock;
+    private final SimulatedHardware hardware;
     private final ProcessObserver observer;
     private final List<SimulatedThread> threads = new ArrayList<>();
     private final List<Runnable> jobs = new ArrayList<>();
@@ -68,6 +69,7 @@ final class WorkerProcess {
                 : ResponseFilter.createBitFlips(environment.scheduler().getMonotonicMs());
         fileSystem = disk.device().mount();
         clock = new SkewedClock(environment.scheduler());
+        hardware = new SimulatedHardware(environment.scheduler());
         observer = new ProcessObserver(name, disk, environment);
         log = environment.cluster().connect();
         log.setTopics(environment.getTopics());
@@ -116,6 +118,10 @@ final class WorkerProcess {
 
     SkewedClock getClock() {
         return clock;
+    }
+
+    SimulatedHardware getHardware() {
+        return hardware;
     }
 
     ProcessObserver getObserver() {
@@ -265,17 +271,18 @@ final class WorkerProcess {
         }
         Worker started = new Worker(
                 settings,
-                environment.workload().getProgram(),
+                hardware.observeProgram(environment.workload().getProgram()),
                 new WorkerEnvironment(
                         log,
                         StoreObserver.observe(directory, observer),
-                        clock,
+                        hardware.addWorkTime(clock),
                         random,
                         observer,
                         responseFilter.decorateNetwork(peers),
                         transferSettings,
                         new FirstStartOptions(Set.of(), environment.workload().getResultFormat()),
-                        createSnapshotService()));
+                        createSnapshotService(),
+                        hardware));
         worker = started;
         // The supervisor replaces a worker that asks for it.
         var unused = started.getRestartRequest()
@@ -287,11 +294,11 @@ final class WorkerProcess {
         }
         environment.recorder().record(new Event.WorkerStarted(name, started.getId(), fetchedRecords));
         for (Loop loop : started.getActors()) {
+            LongSupplier step =
+                    () -> loop.getTermination().isDone() ? SimulatedThread.IDLE : clock.convertToVirtualMs(loop.step());
+            boolean isControlLoop = loop.equals(started.getActors().get(0));
             SimulatedThread thread = addThread(
-                    environment.scenario().maxThreadDelayMs(),
-                    () -> loop.getTermination().isDone()
-                            ? SimulatedThread.IDLE
-                            : clock.convertToVirtualMs(loop.step()));
+                    environment.scenario().maxThreadDelayMs(), isControlLoop ? step : () -> hardware.runTaskStep(step));
             loop.setWakeup(thread::wake);
             thread.wake();
         }

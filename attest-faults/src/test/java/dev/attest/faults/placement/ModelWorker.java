@@ -389,6 +389,6 @@ final class ModelWorker extends Loop {
                             application.copyBytes)
                     .withStall(findStall(partition, copy)));
         });
-        return new WorkerReport(Math.max(0, getNowMs() - stalledSinceMs), isLeaving, reports);
+        return new WorkerReport(Math.max(0, getNowMs() - stalledSinceMs), isLeaving, reports, null);
     }
 }

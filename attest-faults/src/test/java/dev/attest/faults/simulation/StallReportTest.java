@@ -75,6 +75,38 @@ class StallReportTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void stallKeepsItsAgeWhenTheTaskMovesAndMovesBack() {
+        startWorkers(2, 1, 1, 20_000);
+        WorkerProcess first = fleet.listProcesses().stream()
+                .filter(process -> process.getStatus().report().copies().get(0).phase() == PhaseName.RUNNING)
+                .findFirst()
+                .orElseThrow();
+        WorkerProcess second =
+                fleet.listProcesses().get(1 - fleet.listProcesses().indexOf(first));
+        // No transaction can commit, and no session can be fenced.
+        fleet.listProcesses()
+                .forEach(process -> process.getConnection()
+                        .setRoutesDown(route -> route.kind() == Route.Kind.TRANSACTION_COORDINATOR));
+        producer.appendToAll();
+        runFor(20_000);
+
+        Runnable resumeFirst = first.pause();
+        runFor(3_000);
+        assertThat(getStallAgeMs(second)).isGreaterThan(17_000);
+
+        resumeFirst.run();
+        runFor(5_000);
+        second.pause();
+        runFor(5_000);
+        assertThat(getStallAgeMs(first)).isGreaterThan(27_000);
+    }
+
+    private static long getStallAgeMs(WorkerProcess process) {
+        Stall stall = process.getStatus().report().copies().get(0).stall();
+        return stall == null ? 0 : stall.durationMs();
+    }
+
+    @Test
     void controlThreadReportsATaskThreadThatHangs() {
         startWorkers(1, 0);
         List<SimulatedThread> threads = fleet.listProcesses().get(0).getThreads();

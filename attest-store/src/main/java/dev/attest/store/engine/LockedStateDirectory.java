@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /** The {@link StateDirectory} that {@link StateDirectories#open} returns. */
 public final class LockedStateDirectory implements StateDirectory {
     private static final String LOCK_FILE_NAME = "LOCK";
-    private static final String ID_FILE_NAME = "DIRECTORY_ID";
+    public static final String ID_FILE_NAME = "DIRECTORY_ID";
     private static final Logger LOG = LoggerFactory.getLogger(LockedStateDirectory.class);
 
     private final SharedResources shared;

@@ -47,6 +47,11 @@ public final class LocalFileSystem implements FileSystem {
     /** A batch reserves the device for as long again as it took, because the next one is probably being prepared. */
     private final AtomicLong reservedUntilNanos = new AtomicLong(System.nanoTime());
 
+    /** Reads the first block of {@code file}, past the page cache if the file system has direct I/O. */
+    public static void readUncachedBlock(Path file) throws IOException {
+        SequentialReads.readFirstBlock(file);
+    }
+
     @Override
     public void runReads(int readCount, IntConsumer read) {
         long startNanos = System.nanoTime();

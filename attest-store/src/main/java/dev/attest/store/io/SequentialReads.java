@@ -23,6 +23,10 @@ final class SequentialReads {
     private static final ThreadLocal<ByteBuffer> BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(CHUNK_BYTES + BlockFile.BLOCK_BYTES).alignedSlice(BlockFile.BLOCK_BYTES));
 
+    /** Its content is never used, so threads share it. */
+    private static final ByteBuffer BLOCK_BUFFER =
+            ByteBuffer.allocateDirect(2 * BlockFile.BLOCK_BYTES).alignedSlice(BlockFile.BLOCK_BYTES);
+
     private SequentialReads() {}
 
     /** Implements {@link FileSystem.ReadableFile#scanRange} for {@code file}, which is open at {@code path}. */
@@ -44,6 +48,18 @@ final class SequentialReads {
                 }
                 chunks.accept(buffer.position(0).limit(byteCount));
             }
+        }
+    }
+
+    /** Implements {@link LocalFileSystem#readUncachedBlock}. */
+    static void readFirstBlock(Path path) throws IOException {
+        try (LocalFile direct = openDirect(path)) {
+            if (direct != null && readDirect(direct, BLOCK_BUFFER.duplicate(), 0, 1)) {
+                return;
+            }
+        }
+        try (LocalFile cached = new LocalFile(path, StandardOpenOption.READ)) {
+            cached.read(ByteBuffer.allocate(1), 0);
         }
     }
 

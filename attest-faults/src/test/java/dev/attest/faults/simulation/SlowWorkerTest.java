@@ -1,0 +1,248 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.config.AttestConfig;
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.invariant.ExactlyOnce;
+import dev.attest.metrics.WorkerHealth;
+import dev.attest.runtime.Speed;
+import dev.attest.runtime.Stall;
+import dev.attest.task.CopyReport;
+import dev.attest.task.PhaseName;
+import dev.attest.worker.WorkerStatus;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Records cost CPU time and reads, and each of three workers uses a fifth of its core unless a test says otherwise. */
+class SlowWorkerTest extends LoadedFleetTestBase {
+    private static final Speed SLOW_DISK = new Speed(100, 20_000);
+    private static final Speed SLOW_CPU = new Speed(10, 100);
+    private static final long MAX_WAIT_MS = 3_000;
+    private static final long RECORD_CPU_MICROS = 10_000;
+    private static final int RECORD_READ_COUNT = 5;
+
+    private final WorkerHealth health =
+            new WorkerHealth(AttestConfig.of(Map.of("bootstrap.servers", "localhost:1", "application.id", "payments")));
+    private InputWaitIsBounded waits;
+    private long inputIntervalMs = 200;
+    private int hotRecordCount;
+    private int acquisitionCount;
+
+    @Override
+    void addObservers() {
+        History history = new History(environment.workload(), TASK_COUNT);
+        environment.cluster().setListener(new LogObserver(environment, history));
+        recorder.addInvariant(new ExactlyOnce(history));
+        recorder.addInvariant(new NoStallIsSilent(environment, fleet, history, report -> report));
+        recorder.addInvariant(event -> acquisitionCount += event instanceof Event.Verified ? 1 : 0);
+        waits = new InputWaitIsBounded(environment, history);
+        fleet.machines()
+                .forEach(machine -> machine.setOnNextStart(
+                        process -> process.getHardware().setRecordCost(RECORD_CPU_MICROS, RECORD_READ_COUNT)));
+    }
+
+    /** One of the three workers is the coordinator. */
+    @ParameterizedTest
+    @CsvSource({"0, SLOW_DISK", "1, SLOW_CPU", "2, SLOW_DISK"})
+    void slowWorkerHasNoTaskUntilItHasRecovered(int index, Stall.Cause cause) {
+        startLoad(3, 1);
+        waits.setLimitMs(MAX_WAIT_MS);
+
+        setSpeed(index, cause == Stall.Cause.SLOW_CPU ? SLOW_CPU : SLOW_DISK);
+        runFor(80_000);
+
+        assertThat(countTasks(index)).isZero();
+        assertThat(acquisitionCount).isEqualTo(TASK_COUNT / 3);
+        assertThat(findReadinessProblem(index))
+                .hasValueSatisfying(problem -> assertThat(problem).contains(cause.name()));
+        assertThat(findReadinessProblem((index + 1) % 3)).isEmpty();
+
+        setSpeed(index, SimulatedHardware.NORMAL_SPEED);
+        runFor(30_000);
+
+        assertThat(countTasks(index)).isEqualTo(TASK_COUNT / 3);
+        assertThat(findReadinessProblem(index)).isEmpty();
+    }
+
+    @Test
+    void invariantFailsIfNoWorkerCanTakeTheTasks() {
+        startLoad(1, 0);
+        waits.setLimitMs(MAX_WAIT_MS);
+
+        setSpeed(0, SLOW_DISK);
+
+        assertThatThrownBy(() -> runFor(30_000)).hasMessageContaining("InputWaitIsBounded");
+    }
+
+    @Test
+    void soleSlowWorkerReportsItsCauseAndIsNotReady() {
+        startLoad(1, 0);
+
+        setSpeed(0, SLOW_DISK);
+        runFor(30_000);
+
+        assertThat(getStatus(0).report().copies())
+                .extracting(CopyReport::stall)
+                .allMatch(stall -> stall != null && stall.cause() == Stall.Cause.SLOW_DISK);
+        assertThat(findReadinessProblem(0))
+                .hasValueSatisfying(problem -> assertThat(problem).contains("20.0 ms"));
+    }
+
+    @Test
+    void tasksWithoutStandbysMoveOnceOtherWorkersHaveCopies() {
+        startLoad(3, 0);
+        waits.setLimitMs(2 * MAX_WAIT_MS);
+
+        setSpeed(0, SLOW_DISK);
+        runFor(60_000);
+
+        assertThat(countTasks(0)).isZero();
+        assertThat(acquisitionCount).isEqualTo(TASK_COUNT / 3);
+    }
+
+    @Test
+    void throttledProcessThatIsStoppedPeriodicallyLosesItsTasksOnce() {
+        startLoad(3, 1);
+        waits.setLimitMs(MAX_WAIT_MS);
+
+        setSpeed(0, SLOW_CPU);
+        for (int period = 0; period < 600; period++) {
+            Runnable resume = getProcess(0).pause();
+            runFor(90);
+            resume.run();
+            runFor(10);
+        }
+
+        assertThat(countTasks(0)).isZero();
+        assertThat(acquisitionCount).isEqualTo(TASK_COUNT / 3);
+    }
+
+    @Test
+    void newCoordinatorGivesNoTaskBack() {
+        startLoad(3, 1);
+        setSpeed(0, SLOW_DISK);
+        runFor(20_000);
+
+        for (int index = 1; index < 3; index++) {
+            getProcess(index).requestStop();
+            runFor(40_000);
+            assertThat(countTasks(0)).isZero();
+        }
+    }
+
+    @Test
+    void nothingMovesIfAllDisksAreSlow() {
+        startLoad(3, 1);
+
+        IntStream.range(0, 3).forEach(index -> setSpeed(index, SLOW_DISK));
+        runFor(120_000);
+
+        assertThat(waits.getLongestWaitMs()).isGreaterThan(30_000);
+        assertThat(acquisitionCount).isZero();
+    }
+
+    @Test
+    void nothingMovesIfTheFasterWorkersLagToo() {
+        startLoad(3, 1);
+        inputIntervalMs = 25;
+        runFor(10_000);
+
+        setSpeed(0, SLOW_DISK);
+        runFor(60_000);
+
+        assertThat(waits.getLongestWaitMs()).isGreaterThan(30_000);
+        assertThat(acquisitionCount).isZero();
+    }
+
+    /** Balancing by load gives its owner's other tasks away. */
+    @Test
+    void partitionThatIsTooHotForAnyWorkerStays() {
+        startLoad(3, 1);
+        recorder.addInvariant(event -> assertThat(event instanceof Event.Verified verified
+                        && verified.copy().partition() == 0)
+                .as("task 0 has moved")
+                .isFalse());
+
+        hotRecordCount = 30;
+        runFor(120_000);
+
+        assertThat(waits.getLongestWaitMs()).isGreaterThan(30_000);
+        assertThat(acquisitionCount).isLessThan(TASK_COUNT / 2);
+    }
+
+    /** Each of two workers uses 90% of its core, so the slow one still adds a third to the throughput. */
+    @Test
+    void moveThatAddsLagIsUndoneAndNotRepeated() {
+        inputIntervalMs = 70;
+        startLoad(2, 1);
+
+        setSpeed(0, new Speed(33, 100));
+        assertThat(scheduler.runUntil(() -> countTasks(0) == 0, 10_000)).isTrue();
+        runFor(60_000);
+        assertThat(countTasks(0)).isEqualTo(TASK_COUNT / 2);
+
+        acquisitionCount = 0;
+        runFor(120_000);
+        assertThat(acquisitionCount).isZero();
+    }
+
+    @Test
+    void workerThatIsSlowAgainAndAgainWaitsEverLongerForItsTasks() {
+        startLoad(3, 1);
+        waits.setLimitMs(MAX_WAIT_MS);
+
+        for (int period = 0; period < 10; period++) {
+            setSpeed(0, SLOW_DISK);
+            runFor(10_000);
+            setSpeed(0, SimulatedHardware.NORMAL_SPEED);
+            runFor(20_000);
+        }
+
+        assertThat(acquisitionCount).isLessThanOrEqualTo(5 * 2 * TASK_COUNT / 3);
+    }
+
+    /** Replaces the skewed bursts with an even load, and runs until the placement has settled. */
+    private void startLoad(int workerCount, int standbyCount) {
+        startWorkers(workerCount, standbyCount, TASK_COUNT, 0);
+        producer.stop();
+        runFor(20_000);
+        appendInput();
+        runFor(20_000);
+        acquisitionCount = 0;
+    }
+
+    private void appendInput() {
+        producer.appendToAll();
+        IntStream.range(0, hotRecordCount).forEach(index -> producer.appendTo(0));
+        scheduler.schedule(inputIntervalMs, this::appendInput);
+    }
+
+    private WorkerProcess getProcess(int index) {
+        return fleet.machines().get(index).getProcess();
+    }
+
+    private WorkerStatus getStatus(int index) {
+        return getProcess(index).getStatus();
+    }
+
+    private void setSpeed(int index, Speed speed) {
+        getProcess(index).getHardware().setSpeed(speed);
+    }
+
+    private long countTasks(int index) {
+        return getStatus(index).report().copies().stream()
+                .filter(copy -> copy.phase() == PhaseName.RUNNING)
+                .count();
+    }
+
+    private Optional<String> findReadinessProblem(int index) {
+        return health.findReadinessProblem(getStatus(index));
+    }
+}

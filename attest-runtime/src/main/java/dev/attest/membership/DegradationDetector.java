@@ -1,0 +1,146 @@
+package dev.attest.membership;
+
+import dev.attest.control.WorkerId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the degraded members: those whose speed has made input wait, while at least half of the others that have
+ * measured theirs are much faster. A hot partition or a common overload degrades nobody (journal/slow-workers.md).
+ */
+final class DegradationDetector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DegradationDetector.class);
+
+    /** A move has added lag if its workers lag and process less than this fraction of their earlier records. */
+    private static final double MIN_THROUGHPUT_FRACTION = 0.9;
+
+    /** For this many progress timeouts, a loss of throughput is attributed to the preceding move. */
+    private static final int TRIAL_FACTOR = 3;
+
+    /** The moves away from one degraded member. */
+    private final class Evacuation {
+        final Member donor;
+        final Set<Integer> partitions = new HashSet<>();
+        final Set<WorkerId> receivers = new HashSet<>();
+
+        /** The rate of each member before it first lost or received one of {@link #partitions}. */
+        final Map<WorkerId, Long> earlierRates = new HashMap<>();
+
+        long trialEndMs = Long.MIN_VALUE;
+        long harmfulSinceMs = Long.MAX_VALUE;
+
+        Evacuation(Member donor) {
+            this.donor = donor;
+        }
+
+        void trackMoves(List<Member> members, long nowMs) {
+            for (int partition : donor.getCopies().keySet()) {
+                var placement = context.control().getTask(partition).placement();
+                WorkerId owner = placement == null ? null : placement.value().owner();
+                if (donor.getId().equals(owner)) {
+                    partitions.add(partition);
+                } else if (owner != null && partitions.remove(partition)) {
+                    receivers.add(owner);
+                    trialEndMs = nowMs + TRIAL_FACTOR * context.settings().progressTimeoutMs();
+                }
+            }
+            members.stream()
+                    .filter(member -> !isInvolved(member))
+                    .forEach(member ->
+                            earlierRates.put(member.getId(), getReport(member).recordsPerSecond()));
+        }
+
+        private boolean isInvolved(Member member) {
+            return receivers.contains(member.getId()) || (member.equals(donor) && !receivers.isEmpty());
+        }
+
+        /** Returns whether the moves have lowered the throughput for a whole progress timeout. */
+        boolean detectAddedLag(List<Member> members, long nowMs) {
+            long earlierRate = 0;
+            long rate = 0;
+            boolean isReceiverLagging = false;
+            for (Member member : members.stream().filter(this::isInvolved).toList()) {
+                earlierRate += earlierRates.getOrDefault(member.getId(), 0L);
+                rate += getReport(member).recordsPerSecond();
+                isReceiverLagging |= !member.equals(donor) && getReport(member).isLagging();
+            }
+            boolean isHarmful = nowMs < trialEndMs && isReceiverLagging && rate < MIN_THROUGHPUT_FRACTION * earlierRate;
+            harmfulSinceMs = isHarmful ? Math.min(harmfulSinceMs, nowMs) : Long.MAX_VALUE;
+            return harmfulSinceMs <= nowMs - context.settings().progressTimeoutMs();
+        }
+    }
+
+    private final MembershipContext context;
+    private final Map<WorkerId, Evacuation> evacuations = new HashMap<>();
+
+    /** Until when each member whose moves were undone keeps its tasks. */
+    private final Map<WorkerId, Long> exemptionEndsMs = new HashMap<>();
+
+    DegradationDetector(MembershipContext context) {
+        this.context = context;
+    }
+
+    boolean isDegraded(Member member) {
+        return evacuations.containsKey(member.getId());
+    }
+
+    void updateVerdicts(List<Member> liveMembers, long nowMs) {
+        List<Member> members = liveMembers.stream()
+                .filter(member -> member.getSpeedReport() != null)
+                .toList();
+        exemptionEndsMs.values().removeIf(endMs -> endMs <= nowMs);
+        evacuations.values().removeIf(evacuation -> evacuation.donor.isDead());
+        for (Member member : members) {
+            if (!exemptionEndsMs.containsKey(member.getId()) && isMuchSlower(member, members)) {
+                advanceEvacuation(member, members, nowMs);
+            } else {
+                finishEvacuation(member, nowMs);
+            }
+        }
+    }
+
+    private static boolean isMuchSlower(Member member, List<Member> members) {
+        SpeedReport report = getReport(member);
+        if (!report.isBottleneck()) {
+            return false;
+        }
+        long fasterCount = members.stream()
+                .filter(other -> getReport(other).speed().isMuchFasterThan(report.speed()))
+                .count();
+        return fasterCount > 0 && 2 * fasterCount >= members.size() - 1;
+    }
+
+    private void advanceEvacuation(Member member, List<Member> members, long nowMs) {
+        Evacuation evacuation = evacuations.computeIfAbsent(member.getId(), id -> new Evacuation(member));
+        boolean hasMoved = !evacuation.receivers.isEmpty();
+        evacuation.trackMoves(members, nowMs);
+        if (!hasMoved && !evacuation.receivers.isEmpty()) {
+            LOGGER.warn(
+                    "Worker {} loses its tasks to faster workers: {}",
+                    member.getId(),
+                    getReport(member).speed().describeCause());
+        }
+        if (evacuation.detectAddedLag(members, nowMs)) {
+            LOGGER.warn("Worker {} gets tasks again, because the workers that took them lack capacity", member.getId());
+            evacuations.remove(member.getId());
+            exemptionEndsMs.put(member.getId(), nowMs + context.timing().scoreHalfLifeMs());
+        }
+    }
+
+    private void finishEvacuation(Member member, long nowMs) {
+        Evacuation evacuation = evacuations.remove(member.getId());
+        if (evacuation != null && !evacuation.receivers.isEmpty()) {
+            member.recordDegradation(nowMs);
+        }
+    }
+
+    private static SpeedReport getReport(Member member) {
+        return Objects.requireNonNull(member.getSpeedReport());
+    }
+}

@@ -1,0 +1,39 @@
+package dev.attest.membership;
+
+import dev.attest.runtime.Speed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How fast a worker is, and how long its input waits. A worker has none before its first measurement.
+ *
+ * @param isRecent whether {@code speed} was measured in the last seconds
+ * @param isBottleneck whether input has waited while {@code speed} was slow, and the worker has not recovered since
+ * @param waitMs the longest time for which uncommitted input of a running task has been available
+ * @param recordsPerSecond the rate at which it has processed input in the last second
+ */
+public record SpeedReport(Speed speed, boolean isRecent, boolean isBottleneck, long waitMs, long recordsPerSecond) {
+    /** The wait from which a worker measures its speed. */
+    public static final long MIN_SUSPECT_WAIT_MS = 500;
+
+    /** The wait from which a worker is lagging. */
+    public static final long MIN_LAGGING_WAIT_MS = 1_000;
+
+    public boolean isLagging() {
+        return waitMs >= MIN_LAGGING_WAIT_MS;
+    }
+
+    /** Returns whether the workers that could take its tasks should measure their speed. */
+    boolean needsComparison() {
+        return isBottleneck || (isRecent && speed.isSlow() && waitMs >= MIN_SUSPECT_WAIT_MS);
+    }
+
+    /** Returns whether the coordinator should learn of {@code next} at once. */
+    static boolean hasStateChanged(@Nullable SpeedReport previous, @Nullable SpeedReport next) {
+        return next != null
+                && (previous == null
+                        || !previous.speed.equals(next.speed)
+                        || previous.isRecent != next.isRecent
+                        || previous.isBottleneck != next.isBottleneck
+                        || previous.isLagging() != next.isLagging());
+    }
+}
