@@ -20,7 +20,7 @@ A model tester ran them on real Kafka 4.2.2 brokers, on six builds from 57dbd4d3
 | A cut-over with a halted task | `cutover` needs `--imports` | Passed with it |
 | A rolling increase of the window | The script chooses partitions freely, so the learned partitioner halts its tasks | Exact with `--partitioner any` |
 | A mirror after a takeover; two scripts that import with another partitioner | The refusals of the table above. One script then times out before its check of timestamps in seconds | A variant with `--partitioner any` passed. The others were not adapted |
-| Slow tiered reads | A false "cannot connect", as before | Open |
+| Slow tiered reads | A false "cannot connect", as before | [Fixed later](tiered-reads.md) |
 | Each fsync takes 150 ms while tasks arrive | Tasks that did not move waited 3.2 s, and 3.7 s in a second run. No result was wrong | Not separated from the machine's load |
 | A hold of level 1, a reseed at level 1, a late marker on Kafka 4.1 | No verdict: they need releases or brokers that can no longer join | |
 | Epoch overflow, an isolated leader, a foreign transaction, four shell scripts of operations, two of stress, two soak runs | Not run, or stopped before their end | Open |

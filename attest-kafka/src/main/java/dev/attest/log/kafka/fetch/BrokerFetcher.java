@@ -29,8 +29,9 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * The requests to one broker, on two connections. Partitions at their end wait for records in a long poll on the second
+ * The requests to one broker, on three connections. Partitions at their end wait for records in a long poll on the second
  * one. The first carries only requests that are answered at once, so a new or resumed cursor never waits for that poll.
+ * The third carries the fetches from tiered storage, which can take seconds.
  */
 final class BrokerFetcher {
     /** The first version that names topics by ID. */
@@ -50,6 +51,7 @@ final class BrokerFetcher {
 
     private enum FetchKind {
         BACKLOG(0),
+        TIERED_BACKLOG(0),
         DEFERRED_INPUT(0),
         /** For partitions that reached their end during a long poll, until they can join the next one. */
         SHORT_POLL(10),
@@ -59,6 +61,10 @@ final class BrokerFetcher {
 
         FetchKind(int waitMs) {
             this.waitMs = waitMs;
+        }
+
+        boolean isBacklog() {
+            return this == BACKLOG || this == TIERED_BACKLOG;
         }
     }
 
@@ -76,6 +82,7 @@ final class BrokerFetcher {
     private final Executor completions;
     private final FetchSessionHandler session;
     private final PollPacer pacer;
+    private final TieredReadDetector tieredReads;
     private final FetchSizeLimit sizeLimit = new FetchSizeLimit();
     private long throttledUntilMs = Long.MIN_VALUE;
     private boolean isShortPolling;
@@ -92,6 +99,7 @@ final class BrokerFetcher {
         this.connections = connections;
         this.handler = handler;
         this.completions = completions;
+        tieredReads = new TieredReadDetector(connections, completions);
         pacer = new PollPacer(settings.intervalMs(), settings.minBytes());
         session = new FetchSessionHandler(new LogContext(), brokerId);
     }
@@ -100,6 +108,7 @@ final class BrokerFetcher {
     long sendRequests(Node broker, List<Demand> demands, int maxBytes, int shareBytes, Pacing pacing, long nowMs) {
         List<Demand> withoutOffset = new ArrayList<>();
         List<Demand> behind = new ArrayList<>();
+        List<Demand> tiered = new ArrayList<>();
         List<Demand> atEnd = new ArrayList<>();
         for (Demand demand : demands) {
             if (nowMs < throttledUntilMs) {
@@ -108,8 +117,13 @@ final class BrokerFetcher {
             long offset =
                     demand.cursor().state.resolvePosition(demand.position()).offset();
             long endOffset = demand.cursor().getEndOffset();
-            (offset == LogReader.EARLIEST ? withoutOffset : endOffset < 0 || offset < endOffset ? behind : atEnd)
-                    .add(demand);
+            if (offset == LogReader.EARLIEST) {
+                withoutOffset.add(demand);
+            } else if (endOffset >= 0 && offset >= endOffset) {
+                atEnd.add(demand);
+            } else {
+                (TieredReadDetector.isTiered(demand) ? tiered : behind).add(demand);
+            }
         }
         long deadlineMs = Long.MAX_VALUE;
         if (!atEnd.isEmpty() && pacing != Pacing.IMMEDIATE && !hasUrgentCursor(atEnd)) {
@@ -121,7 +135,7 @@ final class BrokerFetcher {
                 atEnd.clear();
             }
         }
-        for (List<Demand> due : List.of(withoutOffset, behind, atEnd)) {
+        for (List<Demand> due : List.of(withoutOffset, tiered, behind, atEnd)) {
             // A cursor with a long queue causes no request, so it waits for no response.
             due.stream()
                     .filter(Demand::isLow)
@@ -152,7 +166,24 @@ final class BrokerFetcher {
                 isFetchingDeferredInput |= pacing == Pacing.IMMEDIATE;
             }
         }
+        if (tiered.stream().anyMatch(Demand::isLow)) {
+            Node connection = TieredReadDetector.getTieredConnection(broker);
+            tiered.forEach(demand -> demand.cursor().state.recordError("no response from its tiered storage"));
+            if (connect(connection, tiered)) {
+                sendFetch(
+                        connection,
+                        selectFairly(List.of(), tiered, maxBytes, shareBytes),
+                        FetchKind.TIERED_BACKLOG,
+                        maxBytes,
+                        shareBytes);
+            }
+        }
         return deadlineMs;
+    }
+
+    /** See {@link TieredReadDetector#checkSlowFetch}. */
+    long checkSlowBacklogFetch(long nowMs) {
+        return tieredReads.checkSlowFetch(nowMs);
     }
 
     boolean isFetchingDeferredInput() {
@@ -236,9 +267,17 @@ final class BrokerFetcher {
         }
         request.rackId(selectRack(demands));
         isShortPolling |= kind == FetchKind.SHORT_POLL;
-        send(connection, request, waitMs, demands, response -> {
+        if (kind == FetchKind.BACKLOG) {
+            tieredReads.startFetch(connection, demands);
+        }
+        // The broker's remote.fetch.max.wait.ms limits a tiered read, whatever the request says.
+        int holdMs = kind == FetchKind.TIERED_BACKLOG ? connections.getMaxRequestTimeoutMs() : waitMs;
+        send(connection, request, holdMs, demands, response -> {
+            if (kind == FetchKind.BACKLOG) {
+                tieredReads.finishFetch();
+            }
             isShortPolling &= kind != FetchKind.SHORT_POLL;
-            isFetchingDeferredInput &= kind == FetchKind.BACKLOG;
+            isFetchingDeferredInput &= kind.isBacklog();
             if (kind == FetchKind.LONG_POLL) {
                 wasLongPollPrompt = response.requestLatencyMs() < BUSY_POLL_WAIT_MS / 4;
             }
@@ -297,7 +336,7 @@ final class BrokerFetcher {
         if (kind == FetchKind.DEFERRED_INPUT && fetchedBytes > 0) {
             // The next deferral is expected within this interval.
             pacer.startInterval(response.receivedTimeMs());
-        } else if (kind != FetchKind.BACKLOG) {
+        } else if (!kind.isBacklog()) {
             pacer.recordResponse(fetchedBytes, response.receivedTimeMs() - response.requestLatencyMs());
         }
         if (fetchedBytes == 0 && (waitMs == 0 || response.requestLatencyMs() < waitMs / 2)) {

@@ -194,6 +194,9 @@ public final class Fetcher implements AutoCloseable {
                     deadlineMs,
                     broker.sendRequests(entry.getKey(), entry.getValue(), maxBytes, shareBytes, pacing, nowMs));
         }
+        for (BrokerFetcher broker : brokers.values()) {
+            deadlineMs = Math.min(deadlineMs, broker.checkSlowBacklogFetch(nowMs));
+        }
         return deadlineMs;
     }
 

@@ -46,6 +46,11 @@ final class PartitionState {
     /** The log start, once it was looked up for a cursor that starts there. */
     long startOffset = LogReader.EARLIEST;
 
+    /** The leader's first offset outside tiered storage, as of the last lookup. */
+    long localStartOffset;
+
+    long nextLocalStartLookupMs = Long.MIN_VALUE;
+
     /** When the metadata was first seen to be older than the position, or 0. */
     long staleSinceMs;
 

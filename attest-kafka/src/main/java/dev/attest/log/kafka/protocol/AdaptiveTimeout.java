@@ -1,7 +1,8 @@
 package dev.attest.log.kafka.protocol;
 
 /**
- * The request timeout of one connection. It doubles when a request times out, and returns to its initial value only when
+ * The request timeout of one connection. It doubles when a request needs more than half of it, so that a broker which
+ * slows down gradually causes no retry. It returns to its initial value only when
  * no request has needed more for {@link #RESET_DELAY_MS}: quick responses can lie between the attempts of a slow request.
  */
 final class AdaptiveTimeout {
@@ -31,7 +32,7 @@ final class AdaptiveTimeout {
     }
 
     void finishRequest(boolean hasTimedOut, long latencyMs, long nowMs) {
-        if (hasTimedOut) {
+        if (hasTimedOut || latencyMs > computeTimeoutMs(initialMs, doublingCount) / 2) {
             doublingCount = Math.min(MAX_DOUBLING_COUNT, doublingCount + 1);
         }
         if (hasTimedOut || latencyMs > initialMs / 2) {

@@ -73,6 +73,9 @@ public final class BrokerConnections implements AutoCloseable {
 
         boolean needsReconnect;
 
+        /** Whether a request has ended the connection, and no attempt to connect has followed. */
+        boolean hasLostRequest;
+
         Connection(int brokerId, int requestTimeoutMs) {
             timeout = new AdaptiveTimeout(requestTimeoutMs);
             this.brokerId = brokerId;
@@ -222,6 +225,7 @@ public final class BrokerConnections implements AutoCloseable {
             connection.suspectFromMs = NEVER;
             client.disconnect(broker.idString());
         }
+        connection.hasLostRequest &= client.connectionDelay(broker, nowMs) > 0;
         if (client.ready(broker, nowMs)) {
             connection.connectDeadlineMs = NEVER;
             return true;
@@ -236,6 +240,11 @@ public final class BrokerConnections implements AutoCloseable {
             refresher.requestProbe();
         }
         return false;
+    }
+
+    /** Closes the connection. Its request completes without a response in the next {@link #poll}. */
+    public void abandonRequest(Node broker) {
+        client.disconnect(broker.idString());
     }
 
     /** Returns whether the last attempt to connect to {@code broker} has failed. */
@@ -268,7 +277,8 @@ public final class BrokerConnections implements AutoCloseable {
         } else if (broker == null) {
             return null;
         } else if (client.connectionFailed(broker)) {
-            return "cannot connect to " + broker.host() + ":" + broker.port();
+            return (findConnection(broker).hasLostRequest ? "no response from " : "cannot connect to ") + broker.host()
+                    + ":" + broker.port();
         }
         return client.throttleDelayMs(broker, getNowMs()) > 0 ? "throttled by a quota" : null;
     }
@@ -299,6 +309,7 @@ public final class BrokerConnections implements AutoCloseable {
                     connection.responseDeadlineMs = NEVER;
                     connection.timeout.finishRequest(
                             response.wasTimedOut(), response.requestLatencyMs() - waitMs, response.receivedTimeMs());
+                    connection.hasLostRequest = response.wasDisconnected();
                     if (response.wasDisconnected()) {
                         refresher.requestProbe();
                     } else {

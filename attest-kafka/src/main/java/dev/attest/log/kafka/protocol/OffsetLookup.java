@@ -20,6 +20,8 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 /** The offsets that a partition's leader reports. */
 public enum OffsetLookup implements RequestType<TopicPartition, Long> {
     LOG_START,
+    /** The records below it are only in tiered storage. */
+    LOCAL_LOG_START,
     HIGH_WATERMARK,
     LAST_STABLE;
 
@@ -41,9 +43,11 @@ public enum OffsetLookup implements RequestType<TopicPartition, Long> {
                                     .epoch
                                     .orElse(-1))
                             .setTimestamp(
-                                    this == LOG_START
-                                            ? ListOffsetsRequest.EARLIEST_TIMESTAMP
-                                            : ListOffsetsRequest.LATEST_TIMESTAMP));
+                                    switch (this) {
+                                        case LOG_START -> ListOffsetsRequest.EARLIEST_TIMESTAMP;
+                                        case LOCAL_LOG_START -> ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
+                                        case HIGH_WATERMARK, LAST_STABLE -> ListOffsetsRequest.LATEST_TIMESTAMP;
+                                    }));
         }
         return ListOffsetsRequest.Builder.forConsumer(
                         /* requireTimestamp= */ false,

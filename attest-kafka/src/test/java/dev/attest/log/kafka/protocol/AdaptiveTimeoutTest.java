@@ -6,6 +6,17 @@ import org.junit.jupiter.api.Test;
 
 class AdaptiveTimeoutTest {
     @Test
+    void staysAboveALatencyThatGrowsGradually() {
+        AdaptiveTimeout timeout = new AdaptiveTimeout(2_000);
+        long nowMs = 0;
+        for (int latencyMs = 100; latencyMs < 30_000; latencyMs += latencyMs / 2) {
+            assertThat(timeout.startRequest(nowMs)).isGreaterThan(latencyMs);
+            nowMs += latencyMs;
+            timeout.finishRequest(false, latencyMs, nowMs);
+        }
+    }
+
+    @Test
     void survivesQuickResponsesAndResetsOnceNoRequestIsSlow() {
         AdaptiveTimeout timeout = new AdaptiveTimeout(2_000);
         long nowMs = 0;
