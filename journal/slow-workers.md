@@ -35,9 +35,33 @@ The undo compares throughput, not lag. Every receiver lags at first, and a new o
 
 Four further seeds showed two faults. A task that had waited 10 s for its turn reported `COMMIT_PENDING` for the moment of its commit, so another cause now counts only once it has lasted 3 s itself. And while all workers lagged, balancing moved three tasks, probably because a task that fetches rarely reports a stale lag. Balancing now only fills new workers in that state.
 
+### Real brokers
+
+Three brokers, three controllers, three workers and the client shared four cores of a machine at a load average of 20 to 80. Each row is one run, with every result checked and right. The fault lasted 45 s, or 40 s for the CPU.
+
+| Fault | Version | Placements after | Longest wait | Finding |
+| --- | --- | --- | --- | --- |
+| 20 ms reads, 24,000 events/s | first | | 10.5 s | Healthy workers were degraded before and during the fault, and one worker ended with all tasks |
+| The same | corrected | 1.7 s | 6.1 s | Only the slow worker lost tasks, once, with the right cause |
+| 10% CPU, 12,000 events/s | corrected | 3.1 to 3.7 s | 8.8 s | The right cause, and no return. Balancing moved tasks between the receivers three times |
+
+The first version had passed every simulation, whose probe has no noise. Its wrong guesses:
+
+| Guess | Finding | Correction |
+| --- | --- | --- |
+| The median of three reads shows the disk | A busy host gave 5 to 16 ms without a fault | The fastest read of 300 ms |
+| A bottleneck should report its last slow result until it has recovered | That was compared with the others' newer results | Workers report their latest result, and the coordinator holds its verdict for 10 s |
+| A bottleneck is reason enough to move | One from a cold start moved tasks half a minute later | Input must still wait |
+| Half of the others is enough | One fast worker degraded two | More than half |
+
+Balancing now pauses during an evacuation, which was run only in the simulation.
+
+**The target of 3 s is missed in these runs,** and has not been measured with a core for each worker. The floor of this design is the wait of 1 s, a measurement of 0.4 s and a handover. The slow owner took 0.6 to 1.8 s to release its claims, which a fence would save, and the saturated receivers needed 1 to 2 s more for their first commit, and several to catch up.
+
 ## Not covered
 
 - **Slow writes.** The time of a sync depends on the worker's own merges, so it would not compare machines. They are reported as `DISK`.
+- **A disk whose cache answers the probe,** which always reads one block.
 - **A worker that is less than three times slower,** or slow for another reason, such as its processor's remote calls.
 - The pacing of handovers and of new copies still uses the lag in records. Their thresholds were measured, and 0.3.0 reports no wait.
 - A new coordinator does not know of an undo, and can repeat that move once.

@@ -1,6 +1,7 @@
 package dev.attest.membership;
 
 import dev.attest.control.WorkerId;
+import dev.attest.task.PhaseName;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the degraded members: those whose speed has made input wait, while at least half of the others that have
+ * Finds the degraded members: those whose speed has made input wait, while most of the others that have
  * measured theirs are much faster. A hot partition or a common overload degrades nobody (journal/slow-workers.md).
  */
 final class DegradationDetector {
@@ -32,11 +33,20 @@ final class DegradationDetector {
         /** The rate of each member before it first lost or received one of {@link #partitions}. */
         final Map<WorkerId, Long> earlierRates = new HashMap<>();
 
-        long trialEndMs = Long.MIN_VALUE;
+        long trialEndMs;
         long harmfulSinceMs = Long.MAX_VALUE;
 
-        Evacuation(Member donor) {
+        /** When the donor was last much slower than the others. */
+        long confirmedMs;
+
+        Evacuation(Member donor, long nowMs) {
             this.donor = donor;
+            confirmedMs = nowMs;
+            restartTrial(nowMs);
+        }
+
+        private void restartTrial(long nowMs) {
+            trialEndMs = nowMs + TRIAL_FACTOR * context.settings().progressTimeoutMs();
         }
 
         void trackMoves(List<Member> members, long nowMs) {
@@ -47,7 +57,7 @@ final class DegradationDetector {
                     partitions.add(partition);
                 } else if (owner != null && partitions.remove(partition)) {
                     receivers.add(owner);
-                    trialEndMs = nowMs + TRIAL_FACTOR * context.settings().progressTimeoutMs();
+                    restartTrial(nowMs);
                 }
             }
             members.stream()
@@ -90,6 +100,10 @@ final class DegradationDetector {
         return evacuations.containsKey(member.getId());
     }
 
+    boolean isEvacuating(long nowMs) {
+        return evacuations.values().stream().anyMatch(evacuation -> nowMs < evacuation.trialEndMs);
+    }
+
     void updateVerdicts(List<Member> liveMembers, long nowMs) {
         List<Member> members = liveMembers.stream()
                 .filter(member -> member.getSpeedReport() != null)
@@ -97,7 +111,7 @@ final class DegradationDetector {
         exemptionEndsMs.values().removeIf(endMs -> endMs <= nowMs);
         evacuations.values().removeIf(evacuation -> evacuation.donor.isDead());
         for (Member member : members) {
-            if (!exemptionEndsMs.containsKey(member.getId()) && isMuchSlower(member, members)) {
+            if (isDegraded(member) ? !detectRecovery(member, members, nowMs) : shouldEvacuate(member, members)) {
                 advanceEvacuation(member, members, nowMs);
             } else {
                 finishEvacuation(member, nowMs);
@@ -105,19 +119,44 @@ final class DegradationDetector {
         }
     }
 
-    private static boolean isMuchSlower(Member member, List<Member> members) {
+    /** A member without tasks has lost them under an earlier coordinator. */
+    private boolean shouldEvacuate(Member member, List<Member> members) {
         SpeedReport report = getReport(member);
-        if (!report.isBottleneck()) {
-            return false;
+        return report.isBottleneck()
+                && report.isRecent()
+                && !exemptionEndsMs.containsKey(member.getId())
+                && (report.isLagging()
+                        || member.getCopies().values().stream().noneMatch(copy -> copy.phase() == PhaseName.RUNNING))
+                && isMuchSlower(member, members);
+    }
+
+    /** One result, of this member or another, returns no task. */
+    private boolean detectRecovery(Member member, List<Member> members, long nowMs) {
+        Evacuation evacuation = Objects.requireNonNull(evacuations.get(member.getId()));
+        if (isMuchSlower(member, members)) {
+            evacuation.confirmedMs = nowMs;
         }
-        long fasterCount = members.stream()
-                .filter(other -> getReport(other).speed().isMuchFasterThan(report.speed()))
+        return !getReport(member).isBottleneck() || nowMs - evacuation.confirmedMs > SpeedReport.RECOVERY_MS;
+    }
+
+    /** Old results count only if there is no recent one, because a fault of a host or a network affects many workers. */
+    private static boolean isMuchSlower(Member member, List<Member> members) {
+        List<SpeedReport> others = members.stream()
+                .filter(other -> !other.equals(member))
+                .map(DegradationDetector::getReport)
+                .toList();
+        if (others.stream().anyMatch(SpeedReport::isRecent)) {
+            others = others.stream().filter(SpeedReport::isRecent).toList();
+        }
+        long fasterCount = others.stream()
+                .filter(other ->
+                        other.speed().isMuchFasterThan(getReport(member).speed()))
                 .count();
-        return fasterCount > 0 && 2 * fasterCount >= members.size() - 1;
+        return 2 * fasterCount > others.size();
     }
 
     private void advanceEvacuation(Member member, List<Member> members, long nowMs) {
-        Evacuation evacuation = evacuations.computeIfAbsent(member.getId(), id -> new Evacuation(member));
+        Evacuation evacuation = evacuations.computeIfAbsent(member.getId(), id -> new Evacuation(member, nowMs));
         boolean hasMoved = !evacuation.receivers.isEmpty();
         evacuation.trackMoves(members, nowMs);
         if (!hasMoved && !evacuation.receivers.isEmpty()) {

@@ -271,6 +271,11 @@ public final class Membership {
         return degradation.isDegraded(member);
     }
 
+    /** Returns whether the tasks of a degraded member are moving, or their receivers can still be catching up. */
+    public boolean isEvacuating(long nowMs) {
+        return degradation.isEvacuating(nowMs);
+    }
+
     /** Returns whether {@code member} misses a broker that another member misses too, and that none reaches. */
     private static boolean missesFailedBroker(Member member, List<Member> liveMembers) {
         return member.getReachability().unreachable().stream()

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How fast a worker is, and how long its input waits. A worker has none before its first measurement.
  *
- * @param isRecent whether {@code speed} was measured in the last seconds
- * @param isBottleneck whether input has waited while {@code speed} was slow, and the worker has not recovered since
+ * @param isRecent whether {@code speed} was measured in the last seconds, and twice in a row if it is slow
+ * @param isBottleneck whether input has waited while its speed was slow, and the worker has not recovered since
  * @param waitMs the longest time for which uncommitted input of a running task has been available
  * @param recordsPerSecond the rate at which it has processed input in the last second
  */
@@ -18,13 +18,21 @@ public record SpeedReport(Speed speed, boolean isRecent, boolean isBottleneck, l
     /** The wait from which a worker is lagging. */
     public static final long MIN_LAGGING_WAIT_MS = 1_000;
 
+    /** A worker has recovered after this long with normal results. */
+    public static final long RECOVERY_MS = 10_000;
+
     public boolean isLagging() {
         return waitMs >= MIN_LAGGING_WAIT_MS;
     }
 
+    /** Returns {@code speed} if it is a bottleneck and still slow, and else null. */
+    public @Nullable Speed findBottleneck() {
+        return isBottleneck && speed.isSlow() ? speed : null;
+    }
+
     /** Returns whether the workers that could take its tasks should measure their speed. */
     boolean needsComparison() {
-        return isBottleneck || (isRecent && speed.isSlow() && waitMs >= MIN_SUSPECT_WAIT_MS);
+        return isBottleneck || (speed.isSlow() && waitMs >= MIN_SUSPECT_WAIT_MS);
     }
 
     /** Returns whether the coordinator should learn of {@code next} at once. */

@@ -39,7 +39,7 @@ public final class WorkerHealth {
         }
         SpeedReport speed = status.report().speed();
         if (speed != null
-                && speed.isBottleneck()
+                && speed.findBottleneck() != null
                 && (speed.waitMs() > progressTimeoutMs
                         || status.report().copies().stream().noneMatch(copy -> copy.phase() == PhaseName.RUNNING))) {
             return Optional.of("the worker is too slow for its tasks: "

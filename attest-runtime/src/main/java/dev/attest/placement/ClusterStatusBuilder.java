@@ -84,9 +84,7 @@ final class ClusterStatusBuilder {
                             refusesTasks && !isAwaitingAgreement,
                             isAwaitingAgreement,
                             peer,
-                            details.speed() != null && details.speed().isBottleneck()
-                                    ? details.speed().speed()
-                                    : null));
+                            details.speed() == null ? null : details.speed().findBottleneck()));
             details.copies().forEach(copy -> reports.put(new CopyKey(heartbeat.worker(), copy.partition()), copy));
         }
     }

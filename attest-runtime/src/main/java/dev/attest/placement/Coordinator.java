@@ -1,9 +1,9 @@
 package dev.attest.placement;
 
-import dev.attest.membership.Member;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
+import dev.attest.membership.Member;
 import dev.attest.membership.Membership;
 import dev.attest.membership.MembershipContext;
 import dev.attest.placement.TargetPlanner.Scope;
@@ -144,7 +144,9 @@ final class Coordinator {
         if (!loads.areWeightsKnown(membership.getObservedMs())) {
             return membership.getObservedMs() < LoadTracker.WARM_UP_MS ? Scope.REPAIR : Scope.FILL_NEW_WORKERS;
         }
-        // No move helps if all workers lag, and their lags, which the weights include, are stale.
-        return membership.listLiveMembers().stream().allMatch(Member::isLagging) ? Scope.FILL_NEW_WORKERS : Scope.OPTIMIZE;
+        // No move helps if all workers lag, and one during an evacuation adds to the waits.
+        boolean isBusy = membership.isEvacuating(nowMs)
+                || membership.listLiveMembers().stream().allMatch(Member::isLagging);
+        return isBusy ? Scope.FILL_NEW_WORKERS : Scope.OPTIMIZE;
     }
 }

@@ -73,6 +73,7 @@ record WorkerView(
         return speed != null
                 && speed.isRecent()
                 && other.speed != null
+                && other.speed.isRecent()
                 && speed.speed().isMuchFasterThan(other.speed.speed());
     }
 

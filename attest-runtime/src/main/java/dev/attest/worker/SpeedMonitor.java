@@ -27,9 +27,6 @@ final class SpeedMonitor {
     /** A single slow result can be a garbage collection. */
     private static final int MIN_SLOW_RESULT_COUNT = 2;
 
-    /** A worker has recovered after this long with normal results. */
-    private static final long RECOVERY_MS = 10_000;
-
     /** A worker that runs tasks for this long without lagging is fast enough, whatever its results. */
     private static final long SUFFICIENCY_MS = 60_000;
 
@@ -63,7 +60,7 @@ final class SpeedMonitor {
     @Nullable
     Speed findBottleneck() {
         SpeedReport current = report;
-        return current != null && current.isBottleneck() ? current.speed() : null;
+        return current == null ? null : current.findBottleneck();
     }
 
     /** Called several times a second, with the longest wait of a running task. */
@@ -99,22 +96,24 @@ final class SpeedMonitor {
         slowResultCount = isRecent ? slowResultCount : 0;
         updateBottleneck(nowMs);
         boolean isSuspect = waitMs >= SpeedReport.MIN_SUSPECT_WAIT_MS;
-        boolean isDue = nowMs - measuredMs >= PROBE_INTERVAL_MS || (slowResultCount == 1 && !isBottleneck);
+        boolean isUnconfirmed = slowResultCount > 0 && slowResultCount < MIN_SLOW_RESULT_COUNT;
+        boolean isDue = nowMs - measuredMs >= PROBE_INTERVAL_MS || isUnconfirmed;
         if (measurement == null && isDue && (isSuspect || isBottleneck || isRequested)) {
             measurement = scheduling.watch(probe.measureSpeed());
         }
-        report = speed == null ? null : new SpeedReport(speed, isRecent, isBottleneck, waitMs, recordsPerSecond);
+        report = speed == null
+                ? null
+                : new SpeedReport(speed, isRecent && !isUnconfirmed, isBottleneck, waitMs, recordsPerSecond);
     }
 
-    /** A bottleneck keeps its last slow speed, so that one normal result returns no task. */
     private void recordResult(Speed result, long nowMs) {
         slowResultCount = result.isSlow() ? slowResultCount + 1 : 0;
         normalSinceMs = result.isSlow() ? Long.MAX_VALUE : Math.min(normalSinceMs, nowMs);
-        if (isBottleneck && normalSinceMs <= nowMs - RECOVERY_MS) {
+        if (isBottleneck && normalSinceMs <= nowMs - SpeedReport.RECOVERY_MS) {
             isBottleneck = false;
             LOGGER.info("The CPU and the disk of this worker have recovered");
         }
-        speed = isBottleneck && !result.isSlow() ? speed : result;
+        speed = result;
     }
 
     private void updateBottleneck(long nowMs) {

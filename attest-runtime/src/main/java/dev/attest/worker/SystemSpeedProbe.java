@@ -7,14 +7,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.LongStream;
 
 /**
  * Measures the real CPU and disk, on threads of its own. It counts the CPU time of the whole process, so the worker's own
  * load does not lower the result. A quota shows only under demand, so threads spin if the process has little.
  */
 public final class SystemSpeedProbe implements SpeedProbe {
-    private static final int READ_COUNT = 3;
+    private static final int MIN_READ_COUNT = 3;
+    private static final long READ_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** Much faster than any slow disk, so further reads would change no verdict. */
+    private static final long FAST_READ_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
+
     private static final long OBSERVATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Three default periods of a cgroup's quota. */
@@ -42,16 +46,18 @@ public final class SystemSpeedProbe implements SpeedProbe {
                 .thenCombine(CompletableFuture.supplyAsync(this::measureReadMicros, THREADS), Speed::new);
     }
 
+    /** Takes the fastest read, because a busy core or disk delays some reads, and a slow disk all of them. */
     private int measureReadMicros() {
-        long[] durationsNanos = LongStream.range(0, READ_COUNT)
-                .map(index -> {
-                    long startNanos = System.nanoTime();
-                    uncachedRead.run();
-                    return System.nanoTime() - startNanos;
-                })
-                .sorted()
-                .toArray();
-        return (int) Math.min(Integer.MAX_VALUE, durationsNanos[READ_COUNT / 2] / 1_000);
+        long endNanos = System.nanoTime() + READ_PERIOD_NANOS;
+        long fastestNanos = Long.MAX_VALUE;
+        for (int count = 0;
+                fastestNanos > FAST_READ_NANOS && (count < MIN_READ_COUNT || System.nanoTime() - endNanos < 0);
+                count++) {
+            long startNanos = System.nanoTime();
+            uncachedRead.run();
+            fastestNanos = Math.min(fastestNanos, System.nanoTime() - startNanos);
+        }
+        return (int) Math.min(Integer.MAX_VALUE, fastestNanos / 1_000);
     }
 
     private int measureCpuPercent() {

@@ -148,6 +148,23 @@ class SlowWorkerTest extends LoadedFleetTestBase {
         assertThat(acquisitionCount).isZero();
     }
 
+    /** The workers notice the end of the fault at different times. */
+    @Test
+    void nothingMovesAfterAFaultOfAllDisks() {
+        startLoad(3, 1);
+
+        IntStream.range(0, 3).forEach(index -> setSpeed(index, SLOW_DISK));
+        runFor(8_000);
+        inputIntervalMs = 2_000;
+        for (int index = 0; index < 3; index++) {
+            runFor(6_000);
+            setSpeed(index, SimulatedHardware.NORMAL_SPEED);
+        }
+        runFor(30_000);
+
+        assertThat(acquisitionCount).isZero();
+    }
+
     @Test
     void nothingMovesIfTheFasterWorkersLagToo() {
         startLoad(3, 1);
