@@ -1,6 +1,7 @@
 package dev.attest.payments;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,9 @@ public final class ImportContent {
         return scanEntries(value, (merchant, paymentId) -> {}).hasHandover;
     }
 
-    /** Returns whether {@code value} has the last step of a handover. */
-    public static boolean hasFinalHandover(byte[] value) {
-        return scanEntries(value, (merchant, paymentId) -> {}).hasFinalHandover;
+    /** Returns the end offset of a handover if {@code value} has its last step. */
+    public static OptionalLong findTakeoverOffset(byte[] value) {
+        return scanEntries(value, (merchant, paymentId) -> {}).takeoverOffset;
     }
 
     /** Returns whether {@code value} has a seen ID or a total. */
@@ -55,7 +56,7 @@ public final class ImportContent {
         private boolean hasRows;
         private boolean hasTotals;
         private boolean hasHandover;
-        private boolean hasFinalHandover;
+        private OptionalLong takeoverOffset = OptionalLong.empty();
 
         Scan(BiConsumer<byte[], byte[]> idAction) {
             this.idAction = idAction;
@@ -76,7 +77,9 @@ public final class ImportContent {
         @Override
         public void visitHandover(long startOffset, long endOffset, boolean isFinal) {
             hasHandover = true;
-            hasFinalHandover |= isFinal;
+            if (isFinal && takeoverOffset.isEmpty()) {
+                takeoverOffset = OptionalLong.of(endOffset);
+            }
         }
 
         @Override

@@ -82,6 +82,10 @@ public final class ChangelogSource implements AutoCloseable {
         reader = log.openReader(LogReader.Purpose.CHANGELOG);
     }
 
+    String getApplicationId() {
+        return applicationId;
+    }
+
     public Log getLog() {
         return log;
     }

@@ -84,7 +84,7 @@ public final class CompleteTransaction {
     }
 
     /** After the loss of the control topic, only the commits name the outputs. */
-    private static Definition.@Nullable TopicRole findRole(DamagedLog log, String topic) {
+    static Definition.@Nullable TopicRole findRole(DamagedLog log, String topic) {
         Agreement agreement = log.getControl().getAgreement();
         if (agreement != null) {
             return agreement.getDefinition().topics().get(topic);

@@ -74,6 +74,7 @@ public final class DamagedLog implements AutoCloseable {
     private final Topics topics;
     private final LogDescription description;
     private @Nullable Log writingLog;
+    private @Nullable OutputTopics outputTopics;
     private final Map<String, UUID> topicIds = new HashMap<>();
     private @Nullable Map<TopicPartition, Long> publishedOffsets;
     private final Map<String, Boolean> deletedTopics = new HashMap<>();
@@ -373,7 +374,15 @@ public final class DamagedLog implements AutoCloseable {
         return auditHistory(
                 partition,
                 endOffset,
-                history -> OutputAudit.findLosses(source.getLog(), history, description, restoresMarkers));
+                history -> OutputAudit.findLosses(
+                        source.getLog(), history, description, getOutputTopics(), restoresMarkers));
+    }
+
+    OutputTopics getOutputTopics() {
+        if (outputTopics == null) {
+            outputTopics = LostCommits.classifyOutputs(this);
+        }
+        return outputTopics;
     }
 
     @Nullable
@@ -475,6 +484,7 @@ public final class DamagedLog implements AutoCloseable {
         isNamedAction = isNamed;
         nextActions.clear();
         lostResultsByTask.clear();
+        outputTopics = null;
         publishedOffsets = null;
         unfencedTasks.clear();
         description.topics().forEach((name, topic) -> addObservation("ID of " + name, topic.id()));

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * import.
  *
  * @param handoverTest whether a value advances the handover of the main input
- * @param takeoverTest whether a value makes that handover final
+ * @param takeoverParser gives the end offset of that handover if a value makes it final
  * @param rowsTest whether a value changes the state
  * @param totalsTest whether a value changes what later results report
  * @param idReader passes each key and ID that a value marks as seen to the consumer
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ImportFormat(
         Predicate<byte[]> handoverTest,
-        Predicate<byte[]> takeoverTest,
+        Function<byte[], OptionalLong> takeoverParser,
         Predicate<byte[]> rowsTest,
         Predicate<byte[]> totalsTest,
         BiConsumer<byte[], BiConsumer<byte[], byte[]>> idReader,

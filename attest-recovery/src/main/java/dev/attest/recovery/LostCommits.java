@@ -5,6 +5,7 @@ import dev.attest.audit.LostCommitCheck;
 import dev.attest.audit.NamedResultSearch;
 import dev.attest.audit.OrphanScope;
 import dev.attest.audit.OutputAudit;
+import dev.attest.audit.OutputTopics;
 import dev.attest.audit.PartitionMonitor;
 import dev.attest.audit.TaskHistory;
 import dev.attest.changelog.ChainCheck;
@@ -28,6 +29,7 @@ import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,16 +47,13 @@ import org.jspecify.annotations.Nullable;
  */
 record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     static LostCommits findEvidence(DamagedLog log, int partition) {
-        ResultFormat format = log.getEnvironment().getResultFormat();
         return findEvidence(
                 log.getSource(),
                 log.getControl(),
                 log.getDescription(),
                 partition,
                 log.isFenced(partition),
-                format == null
-                        ? null
-                        : new PatternResultFormat(format.resultPattern(), format.idParser(), /* startOffsets= */ null));
+                TaskResults.findFormat(log));
     }
 
     /** Blocks. {@code isFenced} states that no session of the task can commit any more. */
@@ -64,7 +63,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
             LogDescription description,
             int partition,
             boolean isFenced,
-            @Nullable PatternResultFormat format) {
+            @Nullable ResultFormat format) {
         Log log = source.getLog();
         BlockingScheduling scheduling = source.getScheduling();
         CommitPoint last = source.findLastCommitPoint(partition, 0);
@@ -90,13 +89,8 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 new PartitionMonitor(log, scheduling::getNowMs),
                 format == null || last == null
                         ? null
-                        : NamedResultSearch.Inputs.create(
-                                format,
-                                last.header().progress().positions().keySet().stream()
-                                        .filter(topic -> description.topics().containsKey(topic))
-                                        .toList(),
-                                last.header().progress(),
-                                /* hasHeldInput= */ false));
+                        : createInputs(
+                                format, source.getApplicationId(), last.header().progress(), control, description));
         reader.waitWhileAdvancing(scheduling, () -> reader.poll(scope));
 
         for (var topic : description.topics().entrySet()) {
@@ -126,6 +120,41 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                         partition, source.getOffsets(partition).end()))
                 ? evidence
                 : new LostCommits(null, null);
+    }
+
+    private static NamedResultSearch.Inputs createInputs(
+            ResultFormat format,
+            String applicationId,
+            InputProgress progress,
+            ControlView control,
+            LogDescription description) {
+        Agreement agreement = control.getAgreement();
+        // A held input has no position.
+        List<String> topics = description.topics().keySet().stream()
+                .filter(topic -> progress.positions().containsKey(topic)
+                        || (agreement != null && agreement.getDefinition().isInput(topic)))
+                .toList();
+        return NamedResultSearch.Inputs.create(
+                new PatternResultFormat(
+                        format.resultPattern(),
+                        format.idParser(),
+                        format.imports().takeoverParser(),
+                        /* startOffsets= */ null),
+                topics,
+                List.of(format.auxiliaryInput().resolveName(applicationId)),
+                progress,
+                /* hasHeldInput= */ false);
+    }
+
+    /** Returns the outputs that a task's owner would audit. */
+    static OutputTopics classifyOutputs(DamagedLog log) {
+        List<String> shared = listSharedTopics(log.getSource(), log.getControl(), log.getDescription());
+        return new OutputTopics(
+                log.getDescription().topics().keySet().stream()
+                        .filter(topic -> !shared.contains(topic)
+                                && CompleteTransaction.findRole(log, topic) == Definition.TopicRole.OUTPUT)
+                        .toList(),
+                shared);
     }
 
     /** The control topic can have lost the records that mark an output as shared. */
@@ -242,13 +271,12 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                 .map(receipt -> receipt.origin().generation()))
                 .mapToLong(Long::longValue)
                 .reduce(previous == null ? 0 : previous.generation(), Math::max);
-        List<String> sharedTopics = listSharedTopics(log.getSource(), log.getControl(), log.getDescription());
-        if (!sharedTopics.isEmpty() && log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+        OutputTopics outputs = log.getOutputTopics();
+        if (!outputs.shared().isEmpty() && log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             var unused = log.auditHistory(
                     partition,
                     log.getSource().getOffsets(partition).end(),
-                    history -> OutputAudit.acceptOrphans(
-                            log.getWritingLog(), history, log.getDescription(), sharedTopics));
+                    history -> OutputAudit.acceptOrphans(log.getWritingLog(), history, log.getDescription(), outputs));
         }
         CommitHeader last = log.findLastCommit(partition);
         log.readBack(log.getControlWriter()

@@ -76,7 +76,8 @@ final class ResultRewrite {
         var unused = log.auditHistory(
                 partition,
                 log.getSource().getOffsets(partition).end(),
-                history -> OutputAudit.acceptLosses(log.getWritingLog(), history, log.getDescription()));
+                history -> OutputAudit.acceptLosses(
+                        log.getWritingLog(), history, log.getDescription(), log.getOutputTopics()));
     }
 
     static Stream<HaltCause.LostResults> streamCause(DamagedLog log, int partition) {

@@ -57,7 +57,7 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
     boolean mayHaveTakenOver(String input) {
         return isFormer()
                 || getOffset() < InputProbe.getOffsets(log, partition).start()
-                || hasUnreadValue(format.takeoverTest())
+                || hasUnreadValue(value -> format.takeoverParser().apply(value).isPresent())
                 || (log.findLaterPublishedOffsets(partition.partition(), progress)
                                 .containsKey(input)
                         && !hasUnreadValue(format.handoverTest()));

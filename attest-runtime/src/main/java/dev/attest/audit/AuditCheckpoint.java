@@ -121,12 +121,14 @@ record AuditCheckpoint(
     /** Returns the checkpoints of which {@code parts} has all anchors, in their order. */
     static Stream<AuditCheckpoint> joinParts(Collection<AuditCheckpoint> parts) {
         Map<AuditCheckpoint, Map<UUID, Output>> outputsByCheckpoint = new LinkedHashMap<>();
-        parts.forEach(part -> part.outputs()
-                .forEach(output -> outputsByCheckpoint
-                        .computeIfAbsent(part.withOutputs(List.of()), key -> new LinkedHashMap<>())
-                        .computeIfAbsent(output.topicId(), id -> output.withAnchors(new TreeMap<>()))
-                        .anchors()
-                        .putAll(output.anchors())));
+        for (AuditCheckpoint part : parts) {
+            var joined = outputsByCheckpoint.computeIfAbsent(part.withOutputs(List.of()), key -> new LinkedHashMap<>());
+            part.outputs()
+                    .forEach(output -> joined.computeIfAbsent(
+                                    output.topicId(), id -> output.withAnchors(new TreeMap<>()))
+                            .anchors()
+                            .putAll(output.anchors()));
+        }
         return outputsByCheckpoint.entrySet().stream()
                 .map(entry ->
                         entry.getKey().withOutputs(List.copyOf(entry.getValue().values())))

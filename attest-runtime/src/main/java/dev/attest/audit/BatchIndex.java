@@ -65,7 +65,12 @@ final class BatchIndex {
 
     /** Returns whether deleted or compacted offsets were found after {@code offset}. */
     boolean hasGapAfter(long offset) {
-        return !gaps.isEmpty() && gaps.lastEntry().getValue() > offset;
+        return getLastGapEnd() > offset;
+    }
+
+    /** Returns the end of the last deleted or compacted offsets that were found, or -1. */
+    long getLastGapEnd() {
+        return gaps.isEmpty() ? -1 : gaps.lastEntry().getValue();
     }
 
     CompletableFuture<Void> readRange(long start, long end) {

@@ -38,7 +38,7 @@ public final class HaltedTaskAudit {
         if (isIdle && nowMs >= nextRoundMs && losses.getNow(List.of()).isEmpty()) {
             nextRoundMs = Clock.computeNextTickMs(nowMs, intervalMs);
             reader = new EvidenceReader(log, scheduling);
-            OutputAudit audit = new OutputAudit(description, List.of(), monitor);
+            OutputAudit audit = new OutputAudit(description, OutputTopics.UNKNOWN, List.of(), monitor);
             EvidenceReader source = reader;
             losses = source.findEndOffset(changelog)
                     .thenCompose(end -> audit.auditAll(

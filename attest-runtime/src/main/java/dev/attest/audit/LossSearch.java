@@ -116,7 +116,7 @@ final class LossSearch {
                                     span.epochEnd(),
                                     /* isContradicted= */ !isLossUnbounded);
                         }
-                        return completedFuture(false);
+                        return checkDeletedTransactions(span).thenApply(done -> false);
                     }
                     position = previous.get().getFirstOffset();
                     return position < stopOffset && !needsPredecessor()
@@ -130,6 +130,17 @@ final class LossSearch {
                                             }))
                                     .thenApply(done -> true);
                 }));
+    }
+
+    /** Without their indexes, nothing shows that the unaudited transactions of {@code span} have survived an election. */
+    private CompletableFuture<Void> checkDeletedTransactions(Span span) {
+        return span.isAudited() || span.endOffset() <= span.epochEnd()
+                ? completedFuture(null)
+                : history.hasUnauditedGap(span.changelogStart()).thenAccept(isUnaudited -> {
+                    if (isUnaudited) {
+                        addLoss(0, history.endOffset, span.epochEnd(), /* isContradicted= */ false);
+                    }
+                });
     }
 
     private boolean needsPredecessor() {
@@ -235,13 +246,14 @@ final class LossSearch {
                 marker != null && marker.producerEpoch() > transaction.id.producerEpoch()
                         ? marker.coordinatorEpoch()
                         : -1);
-        long intactOffset = position;
+        TaskHistory earlier = new TaskHistory(history.reader, history.changelog, history.changelogId, position);
         return !span.isAudited() || stopOffset > 0
                 ? completedFuture(null)
-                : new TaskHistory(history.reader, history.changelog, history.changelogId, intactOffset)
-                        .findCheckpoint()
-                        .thenAccept(checkpoint -> stopOffset =
-                                checkpoint.map(AuditCheckpoint::position).orElse(intactOffset));
+                : earlier.findCheckpoint()
+                        .thenAccept(checkpoint -> stopOffset = checkpoint
+                                .map(AuditCheckpoint::position)
+                                .or(earlier::findOldCommitOffset)
+                                .orElse(0L));
     }
 
     private void addLoss(long changelogStart, long changelogEnd, long firstOffset, boolean isContradicted) {

@@ -162,7 +162,7 @@ public final class LostCommitCheck {
                             ? completedFuture(orphan.map(trace -> createException(partition, trace)))
                             : findNamedOrphan(named)));
             if (!lacksFirstBaseline) {
-                lastSearches.add(scope.findExpiredRange(partition, startOffset));
+                lastSearches.add(scope.findExpiredRange(List.of(partition), startOffset));
             }
         }
     }
@@ -185,10 +185,12 @@ public final class LostCommitCheck {
                                     .thenApply(own -> own.or(() -> orphan.filter(found -> !named.excludesTask())
                                             .map(found -> createLoss(describeResults(found.getKey(), found.getValue())
                                                     + ", unless they are those of another task"))))));
-            topics.stream()
-                    .flatMap(topic ->
-                            PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
-                    .forEach(output -> lastSearches.add(scope.findExpiredRange(output, /* baselineOffset= */ -1)));
+            lastSearches.add(scope.findExpiredRange(
+                    topics.stream()
+                            .flatMap(topic ->
+                                    PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
+                            .toList(),
+                    /* baselineOffset= */ -1));
         }
     }
 

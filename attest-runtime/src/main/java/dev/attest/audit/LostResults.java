@@ -17,7 +17,7 @@ import org.apache.kafka.common.TopicPartition;
  * @param changelogOffset the commits below this offset have lost no result there
  * @param start the progress of the last commit before them. It has no positions if the changelog lacks that commit
  * @param end the progress of the last commit with such a result
- * @param isProven false if Kafka has deleted results that were not audited, so that only an election suggests the loss
+ * @param isProven false if Kafka has deleted unaudited results or their commits, so that only an election suggests the loss
  */
 public record LostResults(
         TopicPartition output,
@@ -53,7 +53,7 @@ public record LostResults(
                 output
                         + (isProven
                                 ? " has lost committed results from offset " + outputOffset
-                                : " has had a leader election, and Kafka has deleted results before they were audited, so they can have been lost")
+                                : " has had a leader election, and Kafka has deleted results or their commits before they were audited, so they can have been lost")
                         + ". They are those of "
                         + (inputs.isEmpty()
                                 ? "timers or windows"

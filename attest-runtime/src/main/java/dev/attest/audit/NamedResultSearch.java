@@ -11,14 +11,17 @@ import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -29,20 +32,40 @@ import org.jspecify.annotations.Nullable;
  * needs neither the producer's identity nor another changelog.
  */
 public final class NamedResultSearch {
-    /** {@code startOffsets} has, by topic, the first input offset whose result only the task can write. */
-    public record Inputs(ResultFormat format, Map<String, Long> startOffsets, boolean isComplete) {
-        /** Omits each of {@code topics} for which another system can still write results. */
+    /**
+     * The inputs of a task at its last commit.
+     *
+     * @param startOffsets by topic, the first offset that has no result in that commit or an earlier one
+     * @param sharedTopics those for which another system can still write results
+     * @param handoverTopics the managed inputs, whose unread records can end that
+     */
+    public record Inputs(
+            ResultFormat format,
+            Map<String, Long> startOffsets,
+            Set<String> sharedTopics,
+            List<String> handoverTopics) {
         public static Inputs create(
-                ResultFormat format, Collection<String> topics, InputProgress progress, boolean hasHeldInput) {
+                ResultFormat format,
+                Collection<String> topics,
+                List<String> managedTopics,
+                InputProgress progress,
+                boolean hasHeldInput) {
             Map<String, Long> startOffsets = new TreeMap<>();
+            Set<String> sharedTopics = new HashSet<>();
             for (String topic : topics) {
                 HandoverState handover = HandoverState.fromProgress(progress, topic);
-                if (handover.isFinal() && (!hasHeldInput || progress.positions().containsKey(topic))) {
-                    startOffsets.put(
-                            topic, Math.max(handover.endOffset(), StageOffsets.getProcessedOffset(progress, topic)));
+                startOffsets.put(
+                        topic, Math.max(handover.endOffset(), StageOffsets.getProcessedOffset(progress, topic)));
+                if (!handover.isFinal()
+                        || (hasHeldInput && !progress.positions().containsKey(topic))) {
+                    sharedTopics.add(topic);
                 }
             }
-            return new Inputs(format, startOffsets, startOffsets.size() == topics.size());
+            return new Inputs(
+                    format,
+                    startOffsets,
+                    sharedTopics,
+                    managedTopics.stream().filter(topics::contains).toList());
         }
     }
 
@@ -51,7 +74,10 @@ public final class NamedResultSearch {
     private final TaskHistory history;
     private final @Nullable Inputs inputs;
 
-    /** The first one of each producer ID and input topic. Another system's producer has no matching one at all. */
+    /**
+     * The first one of each producer ID and input topic. Another system's producer has no matching one at all. For {@link
+     * Inputs#sharedTopics} it is the last one, which can follow a takeover.
+     */
     private final Map<Map.Entry<Long, String>, Suspect> suspects = new LinkedHashMap<>();
 
     private final long commitOffset;
@@ -88,8 +114,8 @@ public final class NamedResultSearch {
                             if (found != null
                                     && trace.isCommitted()
                                     && tail.stream().noneMatch(logged -> logged.id.equals(id))) {
-                                found.forEach((topic, suspect) ->
-                                        suspects.putIfAbsent(Map.entry(id.producerId(), topic), suspect));
+                                found.forEach((topic, suspect) -> suspects.merge(
+                                        Map.entry(id.producerId(), topic), suspect, this::selectSuspect));
                             }
                             consumer.accept(trace);
                         }));
@@ -100,32 +126,74 @@ public final class NamedResultSearch {
             ConsumerRecord<byte[], byte[]> result,
             TransactionId id,
             Map<TransactionId, Map<String, Suspect>> undecided) {
-        ResultFormat.Origin origin = source.format().findOrigin(result, /* isTransactional= */ true);
+        ResultFormat.Origin origin = source.format().parseOrigin(result);
         if (origin != null && origin.partition() == history.changelog.partition()) {
             source.startOffsets().forEach((topic, startOffset) -> {
                 if (origin.offset() >= startOffset) {
                     undecided
                             .computeIfAbsent(id, key -> new TreeMap<>())
-                            .putIfAbsent(topic, new Suspect(topic, origin.offset(), result));
+                            .merge(topic, new Suspect(topic, origin.offset(), result), this::selectSuspect);
                 }
             });
         }
     }
 
+    private Suspect selectSuspect(Suspect earlier, Suspect later) {
+        return isShared(later) && later.inputOffset() > earlier.inputOffset() ? later : earlier;
+    }
+
+    private boolean isShared(Suspect suspect) {
+        return Objects.requireNonNull(inputs).sharedTopics().contains(suspect.inputTopic());
+    }
+
     /** Returns whether the scans show that every orphan is another task's. */
     boolean excludesTask() {
-        return inputs != null && inputs.isComplete() && !hasSkippedRange && suspects.isEmpty();
+        return inputs != null && inputs.sharedTopics().isEmpty() && !hasSkippedRange && suspects.isEmpty();
     }
 
     /** Gives a scanned result that matches the input record which it names. */
     CompletableFuture<Optional<ConsumerRecord<byte[], byte[]>>> findOrphan() {
         List<ConsumerRecord<byte[], byte[]>> orphans = new ArrayList<>();
-        Iterator<Suspect> remaining = suspects.values().iterator();
-        return history.reader
-                .repeatWhile(() -> orphans.isEmpty() && remaining.hasNext()
+        return findTakeoverOffset()
+                .thenApply(takeoverOffset -> suspects.values().stream()
+                        .filter(suspect -> !isShared(suspect) || suspect.inputOffset() >= takeoverOffset)
+                        .iterator())
+                .thenCompose(remaining -> history.reader.repeatWhile(() -> orphans.isEmpty() && remaining.hasNext()
                         ? compareWithInput(remaining.next(), orphans).thenApply(done -> true)
-                        : completedFuture(false))
+                        : completedFuture(false)))
                 .thenApply(done -> orphans.stream().findFirst());
+    }
+
+    /** Gives the input offset from which a lost commit can have taken over, or {@link Long#MAX_VALUE}. */
+    private CompletableFuture<Long> findTakeoverOffset() {
+        if (inputs == null || suspects.values().stream().noneMatch(this::isShared)) {
+            return completedFuture(Long.MAX_VALUE);
+        }
+        ResultFormat format = inputs.format();
+        Map<String, Long> startOffsets = inputs.startOffsets();
+        int task = history.changelog.partition();
+        AtomicLong takeoverOffset = new AtomicLong(Long.MAX_VALUE);
+        return EvidenceReader.runAll(inputs.handoverTopics(), topic -> {
+                    TopicPartition partition = new TopicPartition(topic, task);
+                    long start = Math.max(0, startOffsets.getOrDefault(topic, 0L));
+                    return history.reader
+                            .findEndOffset(partition)
+                            .thenCompose(end ->
+                                    history.reader.scanPages(partition, start < end ? start : -1, (offset, page) -> {
+                                        OptionalLong found = page.batches().stream()
+                                                .filter(batch -> !batch.isMarker())
+                                                .flatMap(batch -> page.decodeRecords(batch).stream())
+                                                .filter(record -> record.offset() >= start && record.value() != null)
+                                                .flatMapToLong(
+                                                        record -> format.parseTakeoverOffset(record.value()).stream())
+                                                .findFirst();
+                                        found.ifPresent(takeoverOffset::set);
+                                        return found.isEmpty() && page.nextOffset() < end ? page.nextOffset() : -1;
+                                    }));
+                })
+                .thenApply(done -> takeoverOffset.get() < Long.MAX_VALUE
+                        ? takeoverOffset.get()
+                        : format.findTakeoverOffset(task).orElse(Long.MAX_VALUE));
     }
 
     private CompletableFuture<Void> compareWithInput(Suspect suspect, List<ConsumerRecord<byte[], byte[]>> orphans) {

@@ -8,9 +8,13 @@ import dev.attest.control.HaltCause;
 import dev.attest.log.LogDescription;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -74,40 +78,53 @@ public record OrphanScope(
     }
 
     /**
-     * Gives a finding if Kafka has deleted offsets of {@code output} that can have had results of lost commits. A stage is exempt,
-     * because its own task deletes what it has processed.
+     * Gives a finding if Kafka has deleted offsets of {@code outputs} that can have had results of lost commits. The {@link
+     * TruncationAudit} keeps those of a stage.
      *
      * @param baselineOffset at or below those results, or -1 if only a checkpoint bounds them
      */
-    CompletableFuture<Optional<LogDamageException>> findExpiredRange(TopicPartition output, long baselineOffset) {
+    CompletableFuture<Optional<LogDamageException>> findExpiredRange(
+            List<TopicPartition> outputs, long baselineOffset) {
         if (!hasElection() || !control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             return completedFuture(Optional.empty());
         }
-        return history.findCheckpoint()
-                .thenCombine(
-                        history.reader.sendRequest("list the offsets of " + output, log -> log.getOffsets(output)),
-                        (checkpoint, offsets) -> {
-                            long start = Math.max(
-                                    baselineOffset,
-                                    checkpoint
-                                            .map(found ->
-                                                    found.findAnchor(output).highWatermark())
-                                            .orElse(-1L));
-                            boolean isExempt = checkpoint
-                                    .map(found -> found.streamOutputs(output.topic())
-                                            .anyMatch(AuditCheckpoint.Output::isManaged))
-                                    .orElseGet(
-                                            () -> history.findOldCommitOffset().isPresent());
-                            return isExempt || start < 0 || start >= offsets.start()
-                                    ? Optional.empty()
-                                    : Optional.of(
-                                            new LogDamageException(
-                                                    new HaltCause.LostCommits(),
-                                                    history.changelog
-                                                            + " has had a leader election, and Kafka has deleted "
-                                                            + output + " from offset " + start
-                                                            + " before that was audited, so it can have lost commits whose results were there"));
-                        });
+        Map<TopicPartition, Long> logStarts = new HashMap<>();
+        Function<TaskHistory, CompletableFuture<Optional<LogDamageException>>> compareStarts =
+                source -> source.findCheckpoint()
+                        .thenApply(checkpoint -> checkpoint.isEmpty()
+                                        && source.findOldCommitOffset().isPresent()
+                                ? Optional.empty()
+                                : outputs.stream()
+                                        .flatMap(output -> {
+                                            long start = Math.max(
+                                                    baselineOffset,
+                                                    checkpoint
+                                                            .map(found -> found.findAnchor(output)
+                                                                    .highWatermark())
+                                                            .orElse(-1L));
+                                            return start < 0 || start >= logStarts.getOrDefault(output, 0L)
+                                                    ? Stream.empty()
+                                                    : Stream.of(createExpiryException(output, start));
+                                        })
+                                        .findFirst());
+        return EvidenceReader.runAll(
+                        outputs,
+                        output -> history.reader
+                                .sendRequest("list the offsets of " + output, log -> log.getOffsets(output))
+                                .thenAccept(offsets -> logStarts.put(output, offsets.start())))
+                .thenCompose(done -> compareStarts.apply(history))
+                // Another owner's checkpoint can have permitted the truncation of a stage since.
+                .thenCompose(finding -> finding.isEmpty()
+                        ? completedFuture(finding)
+                        : history.extendToEnd().thenCompose(compareStarts));
+    }
+
+    private LogDamageException createExpiryException(TopicPartition output, long startOffset) {
+        return new LogDamageException(
+                new HaltCause.LostCommits(),
+                history.changelog + " has had a leader election, and Kafka has deleted " + output + " from offset "
+                        + startOffset
+                        + " before that was audited, so it can have lost commits whose results were there");
     }
 
     /** The records that attribute a producer ID can be lost with the commits, so one that Kafka has forgotten counts too. */

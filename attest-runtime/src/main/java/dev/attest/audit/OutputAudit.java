@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class OutputAudit {
             List<LostResults> losses) {}
 
     private final LogDescription description;
+    private final OutputTopics topics;
     private final Set<String> managedTopics;
     private final PartitionMonitor monitor;
     private final Map<TopicPartition, PartitionAudit> partitions = new LinkedHashMap<>();
@@ -54,6 +56,7 @@ public final class OutputAudit {
 
     private final List<LostResults> losses = new ArrayList<>();
     private boolean restoresMarkers = true;
+    private boolean isCommand;
     private boolean isLoaded;
     private boolean hasCheckpoint;
     private long auditedPosition;
@@ -61,7 +64,8 @@ public final class OutputAudit {
     /** A {@link PartitionMonitor#getElectionCount} from before every transaction from {@link #auditedPosition} on. */
     private long electionCount;
 
-    OutputAudit(LogDescription description, List<String> managedTopics, PartitionMonitor monitor) {
+    OutputAudit(LogDescription description, OutputTopics topics, List<String> managedTopics, PartitionMonitor monitor) {
+        this.topics = topics;
         this.description = description;
         this.managedTopics = new HashSet<>(managedTopics);
         this.monitor = monitor;
@@ -74,8 +78,8 @@ public final class OutputAudit {
      * @param restoresMarkers if false, it writes nothing, and a transaction that lacks only its marker counts as present
      */
     public static CompletableFuture<List<LostResults>> findLosses(
-            Log log, TaskHistory history, LogDescription description, boolean restoresMarkers) {
-        OutputAudit audit = createForCommand(log, history, description);
+            Log log, TaskHistory history, LogDescription description, OutputTopics topics, boolean restoresMarkers) {
+        OutputAudit audit = createForCommand(log, history, description, topics);
         audit.restoresMarkers = restoresMarkers;
         return audit.auditAll(history);
     }
@@ -85,14 +89,13 @@ public final class OutputAudit {
      * It appends the checkpoint also without a loss, so that the changelog before it can be deleted.
      * Requires that the task is fenced, and that {@code history} includes every transaction.
      */
-    public static CompletableFuture<Void> acceptLosses(Log log, TaskHistory history, LogDescription description) {
-        OutputAudit audit = createForCommand(log, history, description);
+    public static CompletableFuture<Void> acceptLosses(
+            Log log, TaskHistory history, LogDescription description, OutputTopics topics) {
+        OutputAudit audit = createForCommand(log, history, description, topics);
         return audit.auditAll(history)
                 .thenCompose(
                         losses -> EvidenceReader.runAll(losses, loss -> audit.moveAnchorToEnd(history, loss.output())))
-                .thenCompose(done -> audit.partitions.isEmpty()
-                        ? completedFuture(null)
-                        : audit.appendOperatorCheckpoint(history, List.of()));
+                .thenCompose(done -> audit.appendOperatorCheckpoint(history, List.of()));
     }
 
     private CompletableFuture<Void> moveAnchorToEnd(TaskHistory history, TopicPartition output) {
@@ -108,15 +111,15 @@ public final class OutputAudit {
     }
 
     /**
-     * Records that no present result in {@code sharedTopics} counts as that of a lost commit. It does nothing if the task has
+     * Records that no present result in the shared {@code topics} counts as that of a lost commit. It does nothing if the task has
      * lost results, which its next owner reports first. It has the requirements of {@link #acceptLosses}.
      */
     public static CompletableFuture<Void> acceptOrphans(
-            Log log, TaskHistory history, LogDescription description, List<String> sharedTopics) {
-        OutputAudit audit = createForCommand(log, history, description);
+            Log log, TaskHistory history, LogDescription description, OutputTopics topics) {
+        OutputAudit audit = createForCommand(log, history, description, topics);
         return audit.auditAll(history)
                 .thenCompose(losses -> losses.isEmpty()
-                        ? audit.appendOperatorCheckpoint(history, sharedTopics)
+                        ? audit.appendOperatorCheckpoint(history, topics.shared())
                         : completedFuture(null));
     }
 
@@ -133,8 +136,12 @@ public final class OutputAudit {
                 .thenAccept(position -> {});
     }
 
-    private static OutputAudit createForCommand(Log log, TaskHistory history, LogDescription description) {
-        return new OutputAudit(description, List.of(), new PartitionMonitor(log, history.reader::getNowMs));
+    private static OutputAudit createForCommand(
+            Log log, TaskHistory history, LogDescription description, OutputTopics topics) {
+        OutputAudit audit =
+                new OutputAudit(description, topics, List.of(), new PartitionMonitor(log, history.reader::getNowMs));
+        audit.isCommand = true;
+        return audit;
     }
 
     CompletableFuture<List<LostResults>> auditAll(TaskHistory history) {
@@ -175,15 +182,20 @@ public final class OutputAudit {
                         .thenAccept(found -> found.ifPresent(anchors -> ends.put(topic, anchors))));
     }
 
-    /** Returns a number that grows with each tracked partition, and with those of {@code topics}. */
-    long sumEnds(List<String> topics) {
-        return Stream.concat(
-                        topics.stream().flatMap(topic -> ends.getOrDefault(topic, Map.of()).values().stream()),
-                        partitions.entrySet().stream()
-                                .filter(entry -> !topics.contains(entry.getKey().topic()))
-                                .map(entry -> entry.getValue().getAnchor()))
+    /** Returns a number that grows with the high watermark of each anchor. */
+    long sumEnds() {
+        return collectAnchors().values().stream()
+                .flatMap(anchors -> anchors.values().stream())
                 .mapToLong(Anchor::highWatermark)
                 .sum();
+    }
+
+    private Map<String, SortedMap<Integer, Anchor>> collectAnchors() {
+        Map<String, SortedMap<Integer, Anchor>> anchors = new LinkedHashMap<>();
+        ends.forEach((topic, untracked) -> anchors.put(topic, new TreeMap<>(untracked)));
+        partitions.forEach((partition, audit) -> anchors.computeIfAbsent(partition.topic(), topic -> new TreeMap<>())
+                .put(partition.partition(), audit.getAnchor()));
+        return anchors;
     }
 
     boolean hasOlderWrite() {
@@ -208,7 +220,9 @@ public final class OutputAudit {
                     .map(AuditCheckpoint::position)
                     .or(history::findOldCommitOffset)
                     .orElse(0L);
-            return history.readTransactions(position).thenAccept(transactions -> {
+            var later = history.readTransactions(position);
+            var deleted = later.thenCompose(transactions -> findDeletedWrites(history, position, transactions));
+            return later.thenAcceptBoth(deleted, (transactions, deletedWrites) -> {
                 Set<String> replacedTopics = new HashSet<>();
                 for (String name : description.topics().keySet()) {
                     for (var output : checkpoint.stream()
@@ -221,11 +235,13 @@ public final class OutputAudit {
                         }
                     }
                 }
-                transactions.stream()
-                        .flatMap(transaction -> transaction.getRanges().keySet().stream())
+                Stream.concat(
+                                transactions.stream().flatMap(transaction -> transaction.getRanges().keySet().stream()),
+                                deletedWrites.keySet().stream())
                         .distinct()
                         .filter(partition -> exists(partition) && !replacedTopics.contains(partition.topic()))
-                        .forEach(partition -> getPartition(partition).inheritWrites(history.endOffset));
+                        .forEach(partition -> getPartition(partition)
+                                .inheritWrites(history.endOffset, deletedWrites.getOrDefault(partition, 0)));
                 auditedPosition = position;
                 if (!transactions.isEmpty()) {
                     electionCount =
@@ -235,6 +251,47 @@ public final class OutputAudit {
                 isLoaded = true;
             });
         });
+    }
+
+    /**
+     * If unaudited transactions from {@code position} on are deleted, gives each partition that they can have written. Its value
+     * is the present leader epoch if one of the {@code remaining} ones states that as audited, and otherwise 0.
+     */
+    private CompletableFuture<Map<TopicPartition, Integer>> findDeletedWrites(
+            TaskHistory history, long position, List<LoggedTransaction> remaining) {
+        // A state without an owner's commit comes from a reseed, whose plan compares it with the results.
+        if (isCommand
+                && remaining.stream()
+                        .map(LoggedTransaction::getAuditedEpochs)
+                        .allMatch(stated -> stated == null || stated.equals(AuditedEpochs.NONE))) {
+            return completedFuture(Map.of());
+        }
+        Map<TopicPartition, Integer> auditedEpochs = new LinkedHashMap<>();
+        AtomicInteger hash = new AtomicInteger();
+        long nowMs = history.reader.getNowMs();
+        return history.hasUnauditedGap(position)
+                .thenCompose(isDeleted -> EvidenceReader.runAll(
+                        isDeleted
+                                ? topics.listWritablePartitions(description, history.changelog.partition())
+                                : List.<PartitionRange>of(),
+                        range -> history.reader
+                                .sendRequest(
+                                        "find the leader epochs of " + range.topic(),
+                                        log -> monitor.findLeaderEpochs(range, nowMs))
+                                .thenAccept(epochs -> {
+                                    hash.addAndGet(epochs.hash());
+                                    epochs.byPartition()
+                                            .forEach((index, epoch) ->
+                                                    auditedEpochs.put(new TopicPartition(range.topic(), index), epoch));
+                                })))
+                .thenApply(done -> {
+                    if (remaining.stream()
+                            .map(LoggedTransaction::getAuditedEpochs)
+                            .noneMatch(stated -> stated != null && stated.outputHash() == hash.get())) {
+                        auditedEpochs.replaceAll((partition, epoch) -> 0);
+                    }
+                    return auditedEpochs;
+                });
     }
 
     private void loadAnchors(String topic, AuditCheckpoint.Output output) {
@@ -301,11 +358,7 @@ public final class OutputAudit {
 
     /** Gives the position of the checkpoint once it is stored. */
     CompletableFuture<Long> appendCheckpoint(Log log, TaskHistory history, AuditedEpochs epochs) {
-        Map<String, SortedMap<Integer, Anchor>> anchors = new LinkedHashMap<>();
-        ends.forEach((topic, untracked) -> anchors.put(topic, new TreeMap<>(untracked)));
-        partitions.forEach((partition, audit) -> anchors.computeIfAbsent(partition.topic(), topic -> new TreeMap<>())
-                .put(partition.partition(), audit.getAnchor()));
-        List<AuditCheckpoint.Output> outputs = anchors.entrySet().stream()
+        List<AuditCheckpoint.Output> outputs = collectAnchors().entrySet().stream()
                 .map(topic -> new AuditCheckpoint.Output(
                         topic.getKey().hashCode(),
                         getTopicId(topic.getKey()),

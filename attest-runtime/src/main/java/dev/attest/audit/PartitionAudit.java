@@ -43,9 +43,9 @@ final class PartitionAudit {
         anchor = value;
     }
 
-    /** Adds the transactions of earlier owners, whose offsets are unknown. */
-    void inheritWrites(long changelogEnd) {
-        unaudited.add(0, new Write(anchor.leaderEpoch(), Long.MAX_VALUE, changelogEnd));
+    /** Adds the transactions of earlier owners, whose offsets are unknown. No election up to {@code auditedEpoch} has lost them. */
+    void inheritWrites(long changelogEnd, int auditedEpoch) {
+        unaudited.add(0, new Write(Math.max(anchor.leaderEpoch(), auditedEpoch), Long.MAX_VALUE, changelogEnd));
     }
 
     void observeEnd(long endOffset) {

@@ -190,19 +190,27 @@ final class SharedOrphanSearch {
                     .map(AuditCheckpoint::position)
                     .or(interval::findOldCommitOffset)
                     .orElse(0L));
-            return interval.readTransactions(position.get()).thenApply(transactions -> {
-                transactions.forEach(this::countRecords);
-                if (interval.batches.hasGapAfter(position.get()) || (checkpoint.isEmpty() && position.get() > 0)) {
-                    // A changelog that does not reach back to a candidate can have had it.
-                    candidates.entrySet().removeIf(mayPrecede);
-                }
-                checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
-                    Anchor anchor = found.findAnchor(output);
-                    countedOffsets.merge(
-                            output, anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(), Math::min);
-                }));
-                return checkpoint.isPresent() && candidates.entrySet().stream().anyMatch(mayPrecede);
-            });
+            return interval.readTransactions(position.get())
+                    .thenCompose(transactions -> {
+                        transactions.forEach(this::countRecords);
+                        return interval.hasUnauditedGap(position.get());
+                    })
+                    .thenApply(isDamaged -> {
+                        if ((interval.batches.hasGapAfter(position.get()) && !isDamaged)
+                                || (checkpoint.isEmpty() && position.get() > 0)) {
+                            // A changelog that its owner has truncated past a candidate can have had it.
+                            candidates.entrySet().removeIf(mayPrecede);
+                        }
+                        checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
+                            Anchor anchor = found.findAnchor(output);
+                            countedOffsets.merge(
+                                    output,
+                                    anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(),
+                                    Math::min);
+                        }));
+                        return checkpoint.isPresent()
+                                && candidates.entrySet().stream().anyMatch(mayPrecede);
+                    });
         });
     }
 

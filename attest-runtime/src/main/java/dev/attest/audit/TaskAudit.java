@@ -15,7 +15,7 @@ import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -76,7 +76,7 @@ public final class TaskAudit {
     private final Scheduling scheduling;
     private final Context context;
     private final OutputAudit outputs;
-    private final List<PartitionRange> writablePartitions = new ArrayList<>();
+    private final List<PartitionRange> writablePartitions;
     private final Map<String, PartitionMonitor.Epochs> epochsByTopic = new HashMap<>();
     private final List<String> sharedTopics;
     private final long barrierOffset;
@@ -120,14 +120,8 @@ public final class TaskAudit {
             // Until it is known, rounds read the markers.
             var unused = context.monitor().fetchElectionCount();
         }
-        outputs = new OutputAudit(context.description(), context.managedTopics(), context.monitor());
-        context.description().topics().forEach((name, topic) -> {
-            if (sharedTopics.contains(name)) {
-                writablePartitions.add(PartitionRange.createForTopic(context.description(), name));
-            } else if (topics.exclusive().contains(name)) {
-                writablePartitions.add(new PartitionRange(name, topic.id(), getTask(), getTask() + 1));
-            }
-        });
+        outputs = new OutputAudit(context.description(), topics, context.managedTopics(), context.monitor());
+        writablePartitions = topics.listWritablePartitions(context.description(), getTask());
         writablePartitions.forEach(range -> IntStream.range(range.start(), range.end())
                 .filter(index ->
                         range.end() <= MAX_TRACKED_PARTITION_COUNT || index % taskCount == getTask() % range.end())
@@ -365,7 +359,7 @@ public final class TaskAudit {
         }
         AuditedEpochs previous = epochs;
         updateEpochs(hashAuditedEpochs());
-        long endSum = outputs.sumEnds(sharedTopics);
+        long endSum = outputs.sumEnds();
         if (!epochs.equals(previous)
                 || endSum - checkpointEndSum > (scheduling.getNowMs() < renewalMs ? MAX_IDLE_OFFSET_COUNT : 0)) {
             checkpointPosition = -1;
@@ -378,7 +372,11 @@ public final class TaskAudit {
                     position.ifPresent(stored -> {
                         checkpointPosition = stored;
                         checkpointEndSum = endSum;
-                        renewalMs = scheduling.getNowMs() + MAX_IDLE_INTERVAL_MS;
+                        // The truncation of a stage waits for the next one.
+                        renewalMs = scheduling.getNowMs()
+                                + (Collections.disjoint(sharedTopics, context.managedTopics())
+                                        ? MAX_IDLE_INTERVAL_MS
+                                        : 0);
                         outputs.recordCheckpoint();
                     });
                     return position.isPresent();

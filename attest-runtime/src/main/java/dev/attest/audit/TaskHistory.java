@@ -225,6 +225,32 @@ public final class TaskHistory {
                 .thenApply(done -> getCheckpoint());
     }
 
+    /** Gives the history up to the changelog's present end, with the checkpoints that other owners have appended since. */
+    CompletableFuture<TaskHistory> extendToEnd() {
+        return reader.findEndOffset(changelog).thenApply(end -> new TaskHistory(reader, changelog, changelogId, end));
+    }
+
+    /**
+     * Gives whether the reads so far have met deleted records from {@code offset} on, although no checkpoint covers them. No
+     * owner deletes those, so the changelog was truncated by another client, or has lost that checkpoint.
+     */
+    CompletableFuture<Boolean> hasUnauditedGap(long offset) {
+        long gapEnd = batches.getLastGapEnd();
+        if (gapEnd <= offset || findOldCommitOffset().isPresent()) {
+            return completedFuture(false);
+        }
+        return extendToEnd()
+                .thenCompose(current -> current.findCheckpoint().thenCompose(checkpoint -> {
+                    if (checkpoint.map(AuditCheckpoint::position).orElse(0L) >= gapEnd) {
+                        return completedFuture(false);
+                    }
+                    // A concurrent truncation can have deleted the checkpoint.
+                    return current.batches.hasGapAfter(gapEnd)
+                            ? current.hasUnauditedGap(offset)
+                            : completedFuture(current.findOldCommitOffset().isEmpty());
+                }));
+    }
+
     private Optional<AuditCheckpoint> getCheckpoint() {
         return AuditCheckpoint.joinParts(checkpointParts.headMap(endOffset).values())
                 .reduce((first, second) -> first.position() > second.position() ? first : second);

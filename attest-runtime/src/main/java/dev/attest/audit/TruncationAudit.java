@@ -8,7 +8,10 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -19,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Checks the changelog of every task for the {@link Truncator}s of one worker. Any task writes to a managed topic. Its audit
- * and the repair of its torn transaction need the records and markers there, however long it is down.
+ * and the repair of its torn transaction need the records and markers there, however long it is down. So does the search for the
+ * results of its lost commits, from the high watermarks in its last checkpoint on.
  */
 public final class TruncationAudit implements Truncator.Gate {
     private static final Logger LOGGER = LoggerFactory.getLogger(TruncationAudit.class);
@@ -37,6 +41,9 @@ public final class TruncationAudit implements Truncator.Gate {
     // Only the polling thread uses the remaining fields.
     private long nextScanMs = Long.MIN_VALUE;
     private long nextWarningMs;
+    private final Map<TopicPartition, Long> lowestEnds = new HashMap<>();
+    private long scanStartMs;
+    private @Nullable LogDescription description;
     private int task;
     private int taskCount;
     private @Nullable EvidenceReader reader;
@@ -61,10 +68,11 @@ public final class TruncationAudit implements Truncator.Gate {
     }
 
     /** Advances a requested scan. It stays at a task until that has repaired and audited its transactions. */
-    public void poll(LogDescription.Topic changelog, Scheduling scheduling) {
+    public void poll(LogDescription current, Scheduling scheduling) {
+        description = current;
         if (reader == null && pollStart(scheduling.getNowMs())) {
             reader = new EvidenceReader(log, scheduling);
-            scan = scanTasks(reader, changelog);
+            scan = scanTasks(reader, Objects.requireNonNull(current.topics().get(topics.getChangelog())));
         }
         try {
             if (reader != null && reader.poll(scan)) {
@@ -96,20 +104,21 @@ public final class TruncationAudit implements Truncator.Gate {
     }
 
     private CompletableFuture<Void> scanTasks(EvidenceReader source, LogDescription.Topic changelog) {
-        long startMs = source.getNowMs();
+        scanStartMs = source.getNowMs();
+        lowestEnds.clear();
         List<CompletableFuture<Long>> initialEnds = IntStream.range(0, changelog.getPartitionCount())
                 .mapToObj(index -> source.findEndOffset(new TopicPartition(topics.getChangelog(), index)))
                 .toList();
         task = 0;
         taskCount = changelog.getPartitionCount();
-        nextWarningMs = startMs + 2 * TaskAudit.PROGRESS_TIMEOUT_MS;
+        nextWarningMs = scanStartMs + 2 * TaskAudit.PROGRESS_TIMEOUT_MS;
         return source.repeatWhile(() -> {
             TopicPartition partition = new TopicPartition(topics.getChangelog(), task);
             return initialEnds
                     .get(task)
                     .thenCompose(initialEnd -> source.findEndOffset(partition)
-                            .thenCompose(end -> findBlocker(
-                                    new TaskHistory(source, partition, changelog.id(), end), initialEnd, startMs)))
+                            .thenCompose(end ->
+                                    findBlocker(new TaskHistory(source, partition, changelog.id(), end), initialEnd)))
                     .thenCompose(blocker -> {
                         if (blocker.isEmpty()) {
                             return completedFuture(++task < taskCount);
@@ -123,7 +132,7 @@ public final class TruncationAudit implements Truncator.Gate {
         });
     }
 
-    private CompletableFuture<Optional<String>> findBlocker(TaskHistory history, long initialEnd, long startMs) {
+    private CompletableFuture<Optional<String>> findBlocker(TaskHistory history, long initialEnd) {
         return history.findCommit(history.endOffset)
                 .thenCompose(commit -> TearCheck.findTear(
                         history, commit.map(LoggedTransaction::getFirstOffset).orElse(0L), OutputTopics.UNKNOWN))
@@ -133,13 +142,13 @@ public final class TruncationAudit implements Truncator.Gate {
                                 .thenCompose(checkpoint -> checkpoint.isEmpty()
                                                 && history.findOldCommitOffset().isPresent()
                                         ? completedFuture(true)
-                                        : isAudited(history, checkpoint, initialEnd, startMs))
+                                        : isAudited(history, checkpoint, initialEnd))
                                 .thenApply(isAudited -> Optional.ofNullable(
                                         isAudited ? null : "no owner has audited its records there")));
     }
 
     private CompletableFuture<Boolean> isAudited(
-            TaskHistory history, Optional<AuditCheckpoint> checkpoint, long initialEnd, long startMs) {
+            TaskHistory history, Optional<AuditCheckpoint> checkpoint, long initialEnd) {
         CompletableFuture<Boolean> result = history.readTransactions(
                         checkpoint.map(AuditCheckpoint::position).orElse(0L))
                 .thenApply(later -> later.stream()
@@ -154,14 +163,39 @@ public final class TruncationAudit implements Truncator.Gate {
                 result = result.thenCombine(
                         history.reader.sendRequest(
                                 "find the leader epochs of " + topic,
-                                unused -> monitor.findLeaderEpochs(range, startMs)),
+                                unused -> monitor.findLeaderEpochs(range, scanStartMs)),
                         (isCovered, epochs) -> isCovered
                                 && output.anchors().entrySet().stream()
                                         .allMatch(anchor -> anchor.getValue().endOffset() == 0
                                                 || anchor.getValue().leaderEpoch()
                                                         >= epochs.byPartition().getOrDefault(anchor.getKey(), 0)));
+                if (topics.outputs().contains(topic) && isCurrentTopic(topic, output)) {
+                    result = result.thenCombine(coversEnds(history.reader, range, output), Boolean::logicalAnd);
+                }
             }
         }
         return result;
+    }
+
+    private boolean isCurrentTopic(String name, AuditCheckpoint.Output output) {
+        LogDescription.Topic topic =
+                Objects.requireNonNull(description).topics().get(name);
+        return topic != null && topic.id().equals(output.topicId());
+    }
+
+    /** Gives whether each anchor of {@code output} is at or above the lowest end that this scan has seen in its partition. */
+    private CompletableFuture<Boolean> coversEnds(
+            EvidenceReader source, PartitionMonitor.PartitionRange range, AuditCheckpoint.Output output) {
+        // A lost tail lowers an end, so it is read again.
+        long minRequestMs = Math.max(scanStartMs, source.getNowMs() - TaskAudit.PROGRESS_TIMEOUT_MS);
+        return source.sendRequest("find the ends of " + range.topic(), unused -> monitor.fetchEnds(range, minRequestMs))
+                .thenApply(ends -> {
+                    ends.forEach((index, end) ->
+                            lowestEnds.merge(new TopicPartition(range.topic(), index), end.highWatermark(), Math::min));
+                    return output.anchors().entrySet().stream()
+                            .allMatch(anchor -> anchor.getValue().highWatermark()
+                                    >= lowestEnds.getOrDefault(
+                                            new TopicPartition(range.topic(), anchor.getKey()), Long.MIN_VALUE));
+                });
     }
 }

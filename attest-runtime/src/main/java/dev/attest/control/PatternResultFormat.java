@@ -2,6 +2,7 @@ package dev.attest.control;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
@@ -14,24 +15,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pattern has the groups {@code partition} and {@code offset}, and the optional group {@code id}
  * @param idParser gives that ID of an input's value, or null
+ * @param takeoverParser implements {@link #parseTakeoverOffset}
  * @param startOffsets those of a takeover by partition, or null. The old system's results are those of earlier records, and those
  *     outside transactions
  */
 public record PatternResultFormat(
         Pattern pattern,
         Function<byte[], @Nullable String> idParser,
-        @Nullable IntToLongFunction startOffsets) implements ResultFormat {
+        Function<byte[], OptionalLong> takeoverParser,
+        @Nullable IntToLongFunction startOffsets)
+        implements ResultFormat {
     @Override
-    public @Nullable Origin findOrigin(ConsumerRecord<byte[], byte[]> result, boolean isTransactional) {
+    public @Nullable Origin parseOrigin(ConsumerRecord<byte[], byte[]> result) {
         Matcher fields = matchResult(result);
-        if (fields == null) {
-            return null;
-        }
-        Origin origin = new Origin(Integer.parseInt(fields.group("partition")), Long.parseLong(fields.group("offset")));
-        return startOffsets == null
-                        || (isTransactional && origin.offset() >= startOffsets.applyAsLong(origin.partition()))
-                ? origin
-                : null;
+        return fields == null
+                ? null
+                : new Origin(Integer.parseInt(fields.group("partition")), Long.parseLong(fields.group("offset")));
     }
 
     /** For a result without an ID, the timestamp is compared instead. */
@@ -45,6 +44,16 @@ public record PatternResultFormat(
         return id == null
                 ? result.timestamp() == input.timestamp()
                 : input.value() != null && id.equals(idParser.apply(input.value()));
+    }
+
+    @Override
+    public OptionalLong parseTakeoverOffset(byte[] value) {
+        return takeoverParser.apply(value);
+    }
+
+    @Override
+    public OptionalLong findTakeoverOffset(int partition) {
+        return startOffsets == null ? OptionalLong.empty() : OptionalLong.of(startOffsets.applyAsLong(partition));
     }
 
     private @Nullable Matcher matchResult(ConsumerRecord<byte[], byte[]> result) {

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -8,10 +9,27 @@ public interface ResultFormat {
     /** A position in an input topic. */
     record Origin(int partition, long offset) {}
 
-    /** Returns the position that {@code result} names, or null if it cannot be a result that the application would write. */
+    /** Returns the position that {@code result} names, or null if it is no result. */
     @Nullable
-    Origin findOrigin(ConsumerRecord<byte[], byte[]> result, boolean isTransactional);
+    Origin parseOrigin(ConsumerRecord<byte[], byte[]> result);
+
+    /** Like {@link #parseOrigin}, but null for a result of the system from which the worker takes over. */
+    default @Nullable Origin findOrigin(ConsumerRecord<byte[], byte[]> result, boolean isTransactional) {
+        Origin origin = parseOrigin(result);
+        OptionalLong takeoverOffset = origin == null ? OptionalLong.empty() : findTakeoverOffset(origin.partition());
+        return origin == null
+                        || takeoverOffset.isEmpty()
+                        || (isTransactional && origin.offset() >= takeoverOffset.getAsLong())
+                ? origin
+                : null;
+    }
 
     /** Returns whether {@code result} belongs to {@code input}, which is the record at its origin. */
     boolean isResultOf(ConsumerRecord<byte[], byte[]> result, ConsumerRecord<byte[], byte[]> input);
+
+    /** Returns the input offset from which {@code value}, of a managed input, makes the task write the results, if it does. */
+    OptionalLong parseTakeoverOffset(byte[] value);
+
+    /** Returns the same offset of {@code partition} if the worker itself takes over from another system. */
+    OptionalLong findTakeoverOffset(int partition);
 }

@@ -183,6 +183,7 @@ public final class EvidenceVerification {
                                     : NamedResultSearch.Inputs.create(
                                             resultFormat,
                                             program.getTopics().inputs(),
+                                            program.getTopics().managed(),
                                             last == null
                                                     ? InputProgress.INITIAL
                                                     : last.header().progress(),

@@ -8,6 +8,7 @@ import dev.attest.cli.importer.GroupStart;
 import dev.attest.cli.importer.RetiredInputMonitor;
 import dev.attest.control.PatternResultFormat;
 import dev.attest.control.ResultFormat;
+import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import java.util.function.BiFunction;
@@ -77,6 +78,7 @@ final class HandoverOptions {
                 new PatternResultFormat(
                         PaymentResults.RESULT_PATTERN,
                         PaymentResults::parsePaymentId,
+                        ImportContent::findTakeoverOffset,
                         groupStart == null || awaitsCutover ? null : groupStart.fetchStartOffsets()));
         if (groupStart != null) {
             groupStart.startThread(/* startsTasks= */ !awaitsCutover, isOldSystemStopped, job.outputTopic, worker);

@@ -197,7 +197,7 @@ final class RecoverProcess implements RecoveryEnvironment {
                 Payments.IMPORTS,
                 new ImportFormat(
                         ImportContent::hasHandover,
-                        ImportContent::hasFinalHandover,
+                        ImportContent::findTakeoverOffset,
                         ImportContent::hasRows,
                         ImportContent::hasTotals,
                         ImportContent::visitIds,

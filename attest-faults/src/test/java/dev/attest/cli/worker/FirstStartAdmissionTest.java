@@ -17,6 +17,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.program.Program;
@@ -43,8 +44,8 @@ class FirstStartAdmissionTest {
 
     private Scheduler scheduler;
     private SimulatedCluster cluster;
-    private ResultFormat resultFormat =
-            new PatternResultFormat(PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, null);
+    private ResultFormat resultFormat = new PatternResultFormat(
+            PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, ImportContent::findTakeoverOffset, null);
     private boolean isHeld;
 
     FirstStartAdmissionTest() {
@@ -180,23 +181,32 @@ class FirstStartAdmissionTest {
     @Test
     void takeoverIsRefusedOnlyAfterACommittedResultAtItsStartOffset() {
         isHeld = true;
-        resultFormat =
-                new PatternResultFormat(PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, partition -> 0);
+        resultFormat = new PatternResultFormat(
+                PaymentResults.RESULT_PATTERN,
+                PaymentResults::parsePaymentId,
+                ImportContent::findTakeoverOffset,
+                partition -> 0);
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");
         appendResult("p-1").commit();
         assertRefused(host, "is already the result of offset 0 of input-39");
 
-        resultFormat =
-                new PatternResultFormat(PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, partition -> 1);
+        resultFormat = new PatternResultFormat(
+                PaymentResults.RESULT_PATTERN,
+                PaymentResults::parsePaymentId,
+                ImportContent::findTakeoverOffset,
+                partition -> 1);
         assertAdmitted(new Host("app", "input", "output"));
     }
 
     @Test
     void takeoverAcceptsTheResultsOfASystemWithoutTransactions() {
         isHeld = true;
-        resultFormat =
-                new PatternResultFormat(PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, partition -> 0);
+        resultFormat = new PatternResultFormat(
+                PaymentResults.RESULT_PATTERN,
+                PaymentResults::parsePaymentId,
+                ImportContent::findTakeoverOffset,
+                partition -> 0);
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");
         cluster.append(createResult("p-1"));

@@ -153,8 +153,8 @@ class MigrationSimulationTest {
         AtomicBoolean hasFinalHandover = new AtomicBoolean();
         fixture.cluster.addListener((sessionId, records) -> {
             if (records.stream()
-                    .anyMatch(record ->
-                            record.topic().equals("new-import") && ImportContent.hasFinalHandover(record.value()))) {
+                    .anyMatch(record -> record.topic().equals("new-import")
+                            && ImportContent.findTakeoverOffset(record.value()).isPresent())) {
                 hasFinalHandover.set(true);
                 next.killWorker();
             }

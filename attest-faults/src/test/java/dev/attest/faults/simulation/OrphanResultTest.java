@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -37,10 +38,12 @@ class OrphanResultTest extends LoadedFleetTestBase {
     /** If true, only the results themselves show whose they are. */
     private boolean areIdsHidden;
 
+    private IntToLongFunction takeoverOffsets;
+
     @Override
     Workload createWorkload(int taskCount) {
         PaymentsWorkload workload = new PaymentsWorkload(scheduler, taskCount);
-        return areIdsHidden ? workload.enableResultFormat() : workload;
+        return areIdsHidden ? workload.enableResultFormat(takeoverOffsets) : workload;
     }
 
     @Override
@@ -190,6 +193,34 @@ class OrphanResultTest extends LoadedFleetTestBase {
         stopWorkerAfter(10_000);
 
         assertLossRepeatsNoResult();
+    }
+
+    /** A worker with {@code --start-from-group} has these offsets once the application has run. */
+    @Test
+    void resultsShowTheLossToAWorkerThatHasTakenOver() {
+        areIdsHidden = true;
+        takeoverOffsets = partition -> Long.MAX_VALUE;
+        startAndStopWorker(3);
+
+        assertLossRepeatsNoResult();
+    }
+
+    /** The deleted start stands for a truncation that only a lost checkpoint permitted. */
+    @Test
+    void truncatedChangelogWithoutACheckpointExplainsNoResult() {
+        startAndStopWorker(3);
+        long changelogEnd = getChangelog(0).getOffsets().end();
+        producer.appendTo(0);
+        runWorker();
+        int resultCount = countResults();
+
+        getChangelog(0).truncateTo(changelogEnd);
+        getChangelog(1).deleteBefore(1);
+        getChangelog(1).truncateTo(1);
+        loseOtherEvidence(getControl().getOffsets().end());
+        runWorker();
+
+        assertThat(countResults()).isEqualTo(resultCount);
     }
 
     private void startAndStopWorker(int partitionCount) {

@@ -1,14 +1,20 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.OutputAudit;
+import dev.attest.audit.OutputTopics;
 import dev.attest.audit.TaskHistory;
+import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.OffsetRange;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Stall;
 import dev.attest.store.FeatureLevel;
@@ -17,13 +23,17 @@ import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -303,6 +313,103 @@ class OutputAuditTest extends LoadedFleetTestBase {
         assertThat(readLastHaltReason()).contains(getOutput().getName().toString(), "They are those of offsets");
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+    void lostTailHaltsTheTaskAfterItsUnauditedCommitsAreDeleted(int partitionCount, boolean isOwnerDown) {
+        outputPartitionCount = partitionCount;
+        startIdleWorker();
+        long lossOffset = getOutput().getOffsets().end();
+        produceFor(5_000);
+        Set<Integer> writers = summarizeInputs(lossOffset).keySet();
+        deleteCommitsWithResults(isOwnerDown);
+        getOutput().truncateTo(lossOffset);
+        setWorkerEnabled(true);
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(writers)
+                .isNotEmpty()
+                .allSatisfy(task -> assertThat(
+                                fleet.listCopies(task).get(0).verdict().reason())
+                        .contains(getOutput().getName() + " has had a leader election", "offsets 0 to "));
+        setWorkerEnabled(false);
+        assertThatThrownBy(() -> resumeTasks(writers, ResultPolicy.EXACT)).hasMessageContaining("can have lost");
+        resumeTasks(IntStream.range(0, AUDITED_TASK_COUNT).boxed().toList(), RecoveryTestBase.SKIP);
+        setWorkerEnabled(true);
+        assertAllTasksRun();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedCommitsHaltNothingAfterAnAuditedElectionButALaterLossDoes(boolean isOwnerDown) {
+        startIdleWorker();
+        getOutput().electLeader();
+        runFor(ROUND_DURATION_MS);
+        long lossOffset = getOutput().getOffsets().end();
+        produceFor(5_000);
+        deleteCommitsWithResults(isOwnerDown);
+        setWorkerEnabled(true);
+        assertAllTasksRun();
+
+        getOutput().truncateTo(lossOffset);
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
+    }
+
+    /** Deletes all commits. An unreachable output defers the audit until the owner has rewritten the state. */
+    private void deleteCommitsWithResults(boolean isOwnerDown) {
+        var connection = fleet.machines().get(0).getProcess().getConnection();
+        connection.setRoutesDown(route -> route.target().equals(getOutput().getName()));
+        for (int task = 0; task < AUDITED_TASK_COUNT; task++) {
+            SimulatedPartition changelog =
+                    environment.getPartition(environment.getTopics().getChangelog(), task);
+            changelog.deleteBefore(changelog.getOffsets().end());
+        }
+        runFor(ROUND_DURATION_MS);
+        assertThat(countCheckpoints()).isZero();
+        setWorkerEnabled(!isOwnerDown);
+        connection.setRoutesDown(route -> false);
+    }
+
+    private void resumeTasks(Collection<Integer> tasks, ResultPolicy policy) {
+        assertThat(new RecoverProcess(
+                                environment,
+                                fleet,
+                                new History(environment.workload(), AUDITED_TASK_COUNT),
+                                fleet.machines().get(0).getDisk())
+                        .runAction(log -> Resume.clearHalts(log, List.copyOf(tasks), policy)))
+                .isTrue();
+    }
+
+    @Test
+    void lostMarkerBehindALaterTransactionIsRestoredWithoutAnEarlierCheckpoint() {
+        startIdleWorker();
+        environment.cluster().setMaxMarkerDelayMs(400);
+        long changelogStart;
+        List<BatchHeader> batches;
+        do {
+            changelogStart = getChangelog().getOffsets().end();
+            long outputStart = getOutput().getOffsets().end();
+            for (int index = 0; index < 2; index++) {
+                producer.appendTo(0);
+                runFor(110);
+            }
+            runFor(2_000);
+            batches = getOutput().listBatchHeaders(outputStart);
+        } while (batches.stream().filter(BatchHeader::isMarker).count() != 2
+                || batches.get(0).producerId()
+                        != batches.get(batches.size() - 1).producerId()
+                || batches.stream().map(BatchHeader::producerId).distinct().count() != 2
+                || getChangelog().readCommitted(changelogStart).stream().anyMatch(OutputAuditTest::isCheckpoint));
+        runFor(ROUND_DURATION_MS);
+
+        getChangelog().deleteBefore(changelogStart);
+        getOutput().loseLastMarker();
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(getOutput().readCommitted(batches.get(0).baseOffset())).hasSize(2);
+    }
+
     @Test
     void acceptedLossHaltsNoMoreAndALaterOneDoes() {
         startIdleWorker();
@@ -330,7 +437,8 @@ class OutputAuditTest extends LoadedFleetTestBase {
                                         .get(changelog.getName().topic())
                                         .id(),
                                 changelog.getOffsets().end()),
-                        description));
+                        description,
+                        OutputTopics.UNKNOWN));
         clearHalt();
         getOutput().electLeader();
         produceFor(5_000);
@@ -569,8 +677,12 @@ class OutputAuditTest extends LoadedFleetTestBase {
 
     private long countCheckpoints() {
         return getChangelog().readCommitted(0).stream()
-                .filter(record -> Arrays.equals(record.key(), "audit".getBytes(StandardCharsets.UTF_8)))
+                .filter(OutputAuditTest::isCheckpoint)
                 .count();
+    }
+
+    private static boolean isCheckpoint(ConsumerRecord<byte[], byte[]> record) {
+        return Arrays.equals(record.key(), "audit".getBytes(StandardCharsets.UTF_8));
     }
 
     private String getOutputTopic() {

@@ -22,7 +22,7 @@ public final class HaltNamesTheDamage implements Invariant {
                 && appended.record() instanceof ControlRecord.Halt halt) {
             // Such a halt follows an election without a loss too, and says so.
             String regex = getKindRegex(halt.cause())
-                    + (halt.reason().contains("can have lost commits") ? "|TRIM_OUTPUT" : "");
+                    + (halt.reason().contains("can have lost commits") ? "|TRIM_(OUTPUT|MANAGED)" : "");
             Invariant.require(
                     damageKinds.stream().anyMatch(kind -> kind.matches(regex)), () -> "no damage matches " + regex);
         }
@@ -33,7 +33,9 @@ public final class HaltNamesTheDamage implements Invariant {
         if (cause instanceof HaltCause.LostCommits || cause instanceof HaltCause.BrokenChain) {
             return ".*_(CHANGELOG|CONTROL|TRANSACTION_STATE)|MIRROR_.*";
         } else if (cause instanceof HaltCause.LostResults lost) {
-            return (lost.isProven() ? "(TRUNCATE|DELETE)" : ".*") + "_(OUTPUT|MANAGED|TRANSACTION_STATE)";
+            return lost.isProven()
+                    ? "(TRUNCATE|DELETE)_(OUTPUT|MANAGED|TRANSACTION_STATE)"
+                    : ".*_(OUTPUT|MANAGED|TRANSACTION_STATE)|(TRIM|TRUNCATE)_CHANGELOG";
         } else if (cause instanceof HaltCause.OpenTransaction) {
             return "TRUNCATE_(OUTPUT|MANAGED|CHANGELOG|TRANSACTION_STATE)";
         } else if (cause instanceof HaltCause.LostTopics) {

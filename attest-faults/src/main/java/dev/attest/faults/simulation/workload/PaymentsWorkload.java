@@ -8,6 +8,7 @@ import dev.attest.control.ResultFormat;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.ProducerRecords;
 import dev.attest.payments.ImportBatch;
+import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.testkit.simulation.Scheduler;
@@ -20,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -86,8 +88,16 @@ public final class PaymentsWorkload implements Workload {
 
     /** Gives the workers the format of {@code attest payments}. Without it, they stand for a library job. */
     public PaymentsWorkload enableResultFormat() {
+        return enableResultFormat(/* startOffsets= */ null);
+    }
+
+    /** {@code startOffsets} are those of a worker with {@code --start-from-group}. */
+    public PaymentsWorkload enableResultFormat(@Nullable IntToLongFunction startOffsets) {
         resultFormat = new PatternResultFormat(
-                PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, /* startOffsets= */ null);
+                PaymentResults.RESULT_PATTERN,
+                PaymentResults::parsePaymentId,
+                ImportContent::findTakeoverOffset,
+                startOffsets);
         return this;
     }
 

@@ -1,0 +1,135 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.OrdersWorkload;
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.recovery.Resume;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The records of a repartition stage are the only evidence that a task has lost commits. */
+class StageOrphanTest extends LoadedFleetTestBase {
+    private static final int PARTITION_COUNT = 3;
+
+    private long truncationDelayMs = super.getTruncationDelayMs();
+
+    @Override
+    Workload createWorkload(int taskCount) {
+        return new OrdersWorkload(scheduler);
+    }
+
+    @Override
+    long getTruncationDelayMs() {
+        return truncationDelayMs;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostCommitsHaltTheTaskUntilTheirRepeatIsAccepted(boolean isStageTruncated) {
+        startWorkers(1, 0, PARTITION_COUNT, 5_000);
+        producer.stop();
+        runFor(40_000);
+        Map<SimulatedPartition, Long> ends = environment.cluster().listPartitions().stream()
+                .collect(Collectors.toMap(
+                        partition -> partition,
+                        partition -> partition.getOffsets().end()));
+        long recordCount = countStageRecords();
+        for (int index = 0; index < 30; index++) {
+            producer.appendTo(0);
+        }
+        runFor(5_000);
+        stopWorker();
+        assertThat(countStageRecords()).isGreaterThan(recordCount);
+
+        ends.forEach((partition, end) -> {
+            String topic = partition.getName().topic();
+            if (listStage().contains(partition)) {
+                partition.deleteBefore(isStageTruncated ? partition.getOffsets().end() - 1 : 0);
+            } else if (partition.getName().partition() == 0
+                    && (topic.equals(environment.getTopics().getChangelog())
+                            || environment.getTopics().outputs().contains(topic))) {
+                partition.truncateTo(end);
+            }
+        });
+        environment.cluster().getGroupOffsets().clear();
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        recordCount = countStageRecords();
+        fleet.machines().get(0).setEnabled(true);
+        runFor(20_000);
+
+        assertThat(fleet.listCopies(0).get(0).verdict().reason())
+                .contains(isStageTruncated ? "can have lost commits" : "whose results are in");
+        assertThat(countStageRecords()).isEqualTo(recordCount);
+        stopWorker();
+        assertThatThrownBy(() -> new RecoverProcess(
+                                environment,
+                                fleet,
+                                new History(environment.workload(), PARTITION_COUNT),
+                                fleet.machines().get(0).getDisk())
+                        .runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.SKIP)))
+                .hasMessageContaining("it would repeat results");
+    }
+
+    @Test
+    void stageKeepsWhatAHaltedTaskMustSearch() {
+        truncationDelayMs = 4_000;
+        startWorkers(1, 0, PARTITION_COUNT, 5_000);
+        producer.stop();
+        runFor(20_000);
+        ControlWriter writer = new ControlWriter(
+                environment.cluster().connect(), environment.getTopics().getControl());
+        ControlRecord.Halt halt = new ControlRecord.Halt(0, "a worker's finding");
+        var unused = writer.append(halt);
+        runFor(5_000);
+        long searchOffset = listStage().get(1).getOffsets().end();
+        produceForOtherTasks();
+        assertThat(listStage().get(1).getOffsets().start()).isLessThanOrEqualTo(searchOffset);
+
+        environment.getPartition(environment.getTopics().getChangelog(), 0).electLeader();
+        var unusedTombstone = writer.appendTombstone(halt);
+        produceForOtherTasks();
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
+        assertThat(listStage().get(1).getOffsets().start()).isGreaterThan(searchOffset);
+    }
+
+    private void produceForOtherTasks() {
+        for (int index = 0; index < 300; index++) {
+            producer.appendTo(1 + index % 2);
+            runFor(200);
+        }
+    }
+
+    private void stopWorker() {
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+    }
+
+    private long countStageRecords() {
+        return listStage().stream()
+                .flatMap(partition -> partition.readCommitted(0).stream())
+                .count();
+    }
+
+    private List<SimulatedPartition> listStage() {
+        return environment.cluster().listPartitions().stream()
+                .filter(partition -> environment
+                        .getTopics()
+                        .managed()
+                        .contains(partition.getName().topic()))
+                .toList();
+    }
+}
