@@ -7,7 +7,6 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
-import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.recovery.Resume;
 import dev.attest.task.PhaseName;
@@ -27,7 +26,7 @@ class StageOrphanTest extends LoadedFleetTestBase {
 
     @Override
     Workload createWorkload(int taskCount) {
-        return new OrdersWorkload(scheduler);
+        return new RelayWorkload();
     }
 
     @Override

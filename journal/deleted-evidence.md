@@ -1,0 +1,31 @@
+# Deleted evidence counted as intact
+
+**Problem.** 8,000 seeds of generated damage had seven runs in which results went missing or were repeated, and neither a halt nor a plan said so. Two more cases were known from reading the audit. In most, a search had reached the start of a log, and took that for the end of the history.
+
+| Cause | Rule now | Test |
+| --- | --- | --- |
+| The changelog was truncated past its last checkpoint, and an output lost its tail. No index was left to compare | The deleted commits count as writes to every output. An election that no remaining commit states as audited halts the task | `OutputAuditTest` |
+| A changelog lost its checkpoint with its tail, after that checkpoint had permitted a truncation. Its gap then explained every orphan result | Only a gap that a checkpoint covers explains one | `OrphanResultTest` |
+| A stage was exempt from the check for expired results of lost commits, since its own task truncates it | That truncation waits until every task's checkpoint is above it, and the exemption is gone | `StageOrphanTest` |
+| A payments task before its takeover ignored results that name their input, because the old system writes them too | They count from the offset of an unread takeover in the import topic, or of the old group | `LostTakeoverTest` |
+| A worker with `--start-from-group` used the first start's filter, which after that start calls every result the old system's. The search then concluded that each orphan was another task's | The audit parses results without that filter | `OrphanResultTest` |
+| `attest recover` applied the payments format to any job. No record of a library job matched, with the same conclusion | It uses the format only for a job with the payments stores | `StageOrphanTest` |
+| An intact transaction ended the search if no earlier checkpoint existed. The other producer's lost marker behind it was not restored, and `recover` aborted that transaction | The search continues to the log start | `OutputAuditTest` |
+
+A deletion by an owner can overtake a slow reader. So a gap counts as damage only after a second read, from the changelog's present end, has found no checkpoint above it.
+
+**Cost.** An idle task with a stage appends a checkpoint in each round in which the stage has grown, not every 10 minutes. Any halted task now holds back the truncation of stages. A truncation by another client and a clean election of an output, both within one round, halt a task that has lost nothing.
+
+| Option | Outcome |
+| --- | --- |
+| Let the truncating worker append the idle tasks' checkpoints | Not built. It cannot wait for their transactions in flight, so its high watermarks could be too high |
+| Block a stage's truncation only while a changelog has an unchecked election | Not built. It misses a loss that follows the truncation |
+| Repeat the search for named results at the takeover | Not built. Commits in between move the baseline past those results |
+| Let another changelog explain an orphan only if the control topic lists that producer for it | Not built. The list is bounded and can lack a session, so it would help in short simulations alone |
+
+Two of the seven runs remain. They had a truncation delay of 0, and so met the [assumption](audit.md#what-no-evidence-decides) that another changelog reaches back to a task's last checkpoint.
+
+## Wrong guesses
+
+- *An operator's checkpoint covers the deletion that follows it.* One without anchors was dropped when its parts were joined, so every mirror with an election in an output halted. A campaign of 2,000 seeds showed it.
+- *A command should apply the first rule to an empty changelog too.* The plan of a reseed already compares the state with the results, and names the exact range. The rule only added "offsets 0 to the end".
