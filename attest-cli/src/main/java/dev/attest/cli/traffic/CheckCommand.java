@@ -8,7 +8,9 @@ import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.check.CheckSettings;
 import dev.attest.harness.check.Checker;
 import dev.attest.harness.check.WaitRecorder;
+import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.load.PaymentSource;
+import dev.attest.log.Topics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +50,7 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(
             names = "--shards",
             paramLabel = "N",
-            description = "Checks only the partitions whose number modulo N is --shard.")
+            description = "Checks only the tasks whose number modulo N is --shard.")
     int shardCount = 1;
 
     @Option(names = "--shard", paramLabel = "INDEX", description = "Default: 0.")
@@ -91,7 +94,13 @@ public final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         CheckSettings settings = createSettings();
-        connection.connectAdmin().close();
+        try (Admin admin = connection.connectAdmin()) {
+            String changelog = Topics.createInternal(connection.createConfig().getApplicationId())
+                    .getChangelog();
+            if (ClusterAdmin.getResult(admin.listTopics().names()).contains(changelog)) {
+                settings.setTaskCount(ClusterAdmin.getPartitionCount(admin, changelog));
+            }
+        }
         try (Checker checker = Checker.start(settings)) {
             CheckReport report =
                     followDuration == null ? checker.checkAllInputs(idleTimeout) : checker.checkHistory(idleTimeout);

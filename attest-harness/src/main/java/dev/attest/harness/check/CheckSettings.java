@@ -21,6 +21,7 @@ public final class CheckSettings {
     Function<String, @Nullable OpeningTotal> openingTotals = merchantId -> null;
     Map<Integer, Long> firstOffsets = Map.of();
     int readerCount = 1;
+    int taskCount;
     String partitioner = PartitioningModel.LEARNED;
 
     public CheckSettings(String bootstrapServers, String inputTopic, String outputTopic) {
@@ -40,6 +41,16 @@ public final class CheckSettings {
         return this;
     }
 
+    /**
+     * Sets the application's task count, if the input can have a multiple of it as its partition count. It is ignored unless that
+     * is so, and the output has no results in further partitions.
+     */
+    public CheckSettings setTaskCount(int taskCount) {
+        this.taskCount = taskCount;
+        return this;
+    }
+
+    /** Selects tasks by their numbers. */
     public CheckSettings setPartitionFilter(IntPredicate partitionFilter) {
         this.partitionFilter = partitionFilter;
         return this;

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The payments contract for one partition, in memory. Shares no code with the processor. */
+/** The payments contract for one task, in memory. Shares no code with the processor. */
 public final class PaymentModel {
     /** The status of an input for which every result is wrong. */
     static final String HALT = "no result, because the record is misrouted (see --partitioner)";
@@ -47,20 +47,43 @@ public final class PaymentModel {
         this.openingTotals = openingTotals;
     }
 
-    /** Applies the partition's next committed input and returns the result that the contract requires. {@code nowMs} stands for the brokers' clock. */
+    /** What the model needs of an input record. {@code payment} is null if the record is invalid. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Input(
+            int partition,
+            long offset,
+            long timestamp,
+            byte @Nullable [] key,
+            @Nullable Payment payment) {
+        Input(ConsumerRecord<byte[], byte[]> record) {
+            this(
+                    record.partition(),
+                    record.offset(),
+                    record.timestamp(),
+                    record.key(),
+                    Payment.parse(record.key(), record.value()));
+        }
+    }
+
+    /** Applies the task's next committed input and returns the result that the contract requires. {@code nowMs} stands for the brokers' clock. */
     public Result apply(ConsumerRecord<byte[], byte[]> input, long nowMs) {
+        return apply(new Input(input), nowMs);
+    }
+
+    Result apply(Input input, long nowMs) {
         boolean isTimestampValid = input.timestamp() >= 0 && input.timestamp() <= nowMs + MAX_CLOCK_LEAD_MS;
         if (isTimestampValid) {
             streamTimeMs = Math.max(streamTimeMs, input.timestamp());
         }
-        Payment payment = Payment.parse(input.key(), input.value());
-        if (payment == null) {
+        Payment payment = input.payment();
+        byte[] merchant = input.key();
+        if (payment == null || merchant == null) {
             return Result.createRejection(input.partition(), input.offset());
         }
         int totalIndex = (int) totalIndexes.select(payment.merchantId(), payment.currency());
         totalIndex = totalIndex == 0 ? loadOpeningTotal(payment) : totalIndex;
         boolean hasTotal = totalIndex != 0;
-        if (!hasTotal && partitioning.isMisrouted(input.key())) {
+        if (!hasTotal && partitioning.isMisrouted(merchant)) {
             return partitioning.isLearned()
                     ? new Result(HALT, "", "", 0, 0, input.partition(), input.offset())
                     : Result.createRejection(input.partition(), input.offset());
@@ -82,7 +105,7 @@ public final class PaymentModel {
             boolean isPlausible = isTimestampValid && input.timestamp() >= MIN_PLAUSIBLE_TIMESTAMP_MS;
             timestamps.setSelected(isPlausible ? newTimestamp : Math.max(newTimestamp, nowMs / 1000 + 1));
             if (!hasTotal) {
-                partitioning.addMerchant(input.key());
+                partitioning.addMerchant(merchant);
             }
         }
         return new Result(

@@ -8,6 +8,7 @@ import dev.attest.check.PartitioningModel;
 import dev.attest.harness.check.Violation.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PartitionCheckerTest {
+class TaskCheckerTest {
     /** Offset 3 belongs to an aborted transaction. */
     private static final List<ConsumerRecord<byte[], byte[]>> INPUTS = List.of(
             createRecord(0, 5, "m", formatPayment("a", 10, "eur")),
@@ -29,12 +30,47 @@ class PartitionCheckerTest {
     private static final String THIRD = formatResult("duplicate", "a", 15, 2, 2);
     private static final String LAST = "{\"status\":\"rejected\",\"reason\":\"empty\",\"partition\":0,\"offset\":4}";
 
-    private final PartitionChecker checker = new PartitionChecker(
+    private final TaskChecker checker = new TaskChecker(
             0,
+            1,
             new PaymentModel(
                     Duration.ofDays(7), new PartitioningModel("any", 0, 1), (merchant, id) -> false, merchant -> null),
             new AcceptedMerchants("any", 1),
-            0);
+            Map.of());
+
+    @ParameterizedTest
+    @CsvSource({"0,1,accepted,0", "1,0,accepted,0", "0,1,duplicate,2", "1,0,duplicate,2"})
+    void followsTheResultsOfATaskWithTwoPartitions(int first, int second, String firstStatus, long violationCount) {
+        var input = createRecord(0, 5, "m", formatPayment("a", 10, "EUR"));
+        String secondStatus = firstStatus.equals("accepted") ? "duplicate" : "accepted";
+        checker.addResults(
+                List.of(
+                        createRecord(
+                                0,
+                                5,
+                                "m",
+                                formatResult(firstStatus, "a", 10, 1, 0)
+                                        .replace("\"partition\":0", "\"partition\":" + first)),
+                        createRecord(
+                                1,
+                                5,
+                                "m",
+                                formatResult(secondStatus, "a", 10, 1, 0)
+                                        .replace("\"partition\":0", "\"partition\":" + second))),
+                2,
+                0);
+        for (int partition = 0; partition < 2; partition++) {
+            checker.addInputs(
+                    partition,
+                    List.of(new ConsumerRecord<>(input.topic(), partition, 0, input.key(), input.value())),
+                    1,
+                    0);
+        }
+
+        CheckReport report = checker.getReport();
+        assertThat(report.violationCount()).isEqualTo(violationCount);
+        assertThat(report.acceptedCount() + report.duplicateCount()).isEqualTo(2 - violationCount);
+    }
 
     @ParameterizedTest
     @CsvSource({"learned,1", "any,4"})
@@ -47,16 +83,19 @@ class PartitionCheckerTest {
                     new PartitioningModel(partitioner, partition, 4),
                     (merchant, id) -> false,
                     merchant -> null);
-            var partitionChecker = new PartitionChecker(partition, model, merchants, 0);
+            var taskChecker = new TaskChecker(partition, 4, model, merchants, Map.of());
             // The hashes disagree on this merchant, so no partition can tell by itself.
             var input = createRecord(0, 5, "shop", formatPayment("a", 10, "EUR"));
-            partitionChecker.addInputs(
-                    List.of(new ConsumerRecord<>(input.topic(), partition, 0, input.key(), input.value())), 1, 0);
-            partitionChecker.addResults(
+            taskChecker.addInputs(
+                    partition,
+                    List.of(new ConsumerRecord<>(input.topic(), partition, 0, input.key(), input.value())),
+                    1,
+                    0);
+            taskChecker.addResults(
                     List.of(createRecord(0, 5, "shop", FIRST.replace("\"partition\":0", "\"partition\":" + partition))),
                     1,
                     0);
-            CheckReport report = partitionChecker.getReport();
+            CheckReport report = taskChecker.getReport();
             assertThat(report.acceptedCount() + report.violationCount()).isEqualTo(1);
             acceptedCount += report.acceptedCount();
         }
@@ -66,7 +105,7 @@ class PartitionCheckerTest {
     @Test
     void acceptsTheTimestampThatTheBrokerHasSet() {
         var result = createRecord(0, 5, "m", FIRST);
-        checker.addInputs(INPUTS.subList(0, 1), 1, 0);
+        checker.addInputs(0, INPUTS.subList(0, 1), 1, 0);
 
         checker.addResults(
                 List.of(new ConsumerRecord<>(
@@ -123,7 +162,7 @@ class PartitionCheckerTest {
 
     @Test
     void detectsAWrongKeyAndTimestamp() {
-        checker.addInputs(INPUTS, 5, 0);
+        checker.addInputs(0, INPUTS, 5, 0);
         checker.addResults(List.of(createRecord(0, 5, "other", FIRST), createRecord(1, 6, "m", SECOND)), 2, 0);
         assertThat(checker.getReport().violations())
                 .extracting(Violation::kind)
@@ -140,8 +179,8 @@ class PartitionCheckerTest {
     void recordsWaitsByTheTimeOfTheInput() {
         WaitRecorder waits = new WaitRecorder(WaitRecorder.Origin.INPUT_VISIBLE);
         checker.setWaitRecorder(waits);
-        checker.addInputs(INPUTS.subList(0, 1), 1, 1000);
-        checker.addInputs(INPUTS.subList(1, 2), 2, 2000);
+        checker.addInputs(0, INPUTS.subList(0, 1), 1, 1000);
+        checker.addInputs(0, INPUTS.subList(1, 2), 2, 2000);
         checker.addResults(List.of(createRecord(0, 5, "m", FIRST), createRecord(1, 5, "m", SECOND)), 2, 2050);
         assertThat(waits.getSeries(1000))
                 .containsExactly(
@@ -151,11 +190,11 @@ class PartitionCheckerTest {
 
     @Test
     void measuresTheWaitOfAnInputThatWasReadLateFromItsArrival() {
-        checker.addVisibleEnd(1, 1_000);
-        checker.addVisibleEnd(2, 9_000);
+        checker.addVisibleEnd(0, 1, 1_000);
+        checker.addVisibleEnd(0, 2, 9_000);
         WaitRecorder waits = new WaitRecorder(WaitRecorder.Origin.INPUT_VISIBLE);
         checker.setWaitRecorder(waits);
-        checker.addInputs(INPUTS.subList(0, 2), 2, 39_000);
+        checker.addInputs(0, INPUTS.subList(0, 2), 2, 39_000);
         checker.addResults(List.of(createRecord(0, 5, "m", FIRST), createRecord(1, 5, "m", SECOND)), 2, 57_000);
         assertThat(waits.getSeries(1000))
                 .extracting(WaitRecorder.Summary::maxMs)
@@ -166,8 +205,8 @@ class PartitionCheckerTest {
     private List<Kind> findViolations(String... results) {
         checker.addResults(
                 Stream.of(results).map(value -> createRecord(0, 5, "m", value)).toList(), results.length, 0);
-        checker.addInputs(INPUTS, 5, 0);
-        checker.reportMissingResults(5);
+        checker.addInputs(0, INPUTS, 5, 0);
+        checker.reportMissingResults(0, 5);
         return checker.getReport().violations().stream().map(Violation::kind).toList();
     }
 
