@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * it with {@link dev.attest.Attest#start}.
  *
  * <p>The job runs as one task per input partition number. Each task has its own processors and its own share of every
- * store, so all inputs must have the same partition count and be partitioned by the same key.
+ * store, so all inputs must be partitioned by the same key, and start with the same partition count.
  *
  * @param stores the stores that have no handler
  * @param deadLetterTopic the topic for bad records, or null if they halt their task

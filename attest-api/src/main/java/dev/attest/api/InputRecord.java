@@ -90,7 +90,7 @@ public final class InputRecord<K, V> {
         return topic;
     }
 
-    /** Returns the partition number, which is also the task's. */
+    /** Returns the partition number. It is the task's, unless the topic has more partitions than there are tasks. */
     public int getPartition() {
         return partition;
     }

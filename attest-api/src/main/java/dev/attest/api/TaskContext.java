@@ -6,7 +6,7 @@ package dev.attest.api;
  * the application does not declare.
  */
 public interface TaskContext {
-    /** Returns the input partition number that this task processes. */
+    /** Returns the task's number. It processes the input partitions that equal it modulo the task count. */
     int getPartition();
 
     /**
@@ -37,6 +37,13 @@ public interface TaskContext {
 
     /** Returns the handover of {@code input}. It has no effect unless that input is or was {@link InputMode#HELD}. */
     Handover getHandover(Topic<?, ?> input);
+
+    /**
+     * Like {@link #getHandover(Topic)}, for any {@code partition} of this task. An added partition is held until its own handover,
+     * unless the task had already taken over the partition with its own number. A call of a processor that names a partition which
+     * the worker has not found yet is discarded and repeated.
+     */
+    Handover getHandover(Topic<?, ?> input, int partition);
 
     /** Returns the writer of an output or of a repartition stage. */
     <K, V> Output<K, V> getOutput(Topic<K, V> topic);

@@ -126,6 +126,9 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Boolean> hasMorePartitions(String topic, int partitionCount);
 
+    /** Like {@link #hasMorePartitions}, with one small request to any broker, whose metadata can lag. */
+    CompletableFuture<Boolean> describesMorePartitions(String topic, int partitionCount);
+
     /** Returns, by the ID of each broker that {@link #hasMorePartitions} can need, a request that succeeds if it answers. */
     default CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
         return CompletableFuture.completedFuture(Map.of());

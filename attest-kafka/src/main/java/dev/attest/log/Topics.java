@@ -36,6 +36,13 @@ public record Topics(
         return inputs.contains(topic) && !uncompacted.contains(topic);
     }
 
+    /** Returns the inputs that only others write, and that can therefore have a multiple of the task count as their partition count. */
+    public List<String> listSourceInputs() {
+        return inputs.stream()
+                .filter(input -> !managed.contains(input) && !outputs.contains(input))
+                .toList();
+    }
+
     public String getChangelog() {
         return applicationId + "-changelog";
     }

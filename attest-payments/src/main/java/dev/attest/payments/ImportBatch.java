@@ -20,9 +20,10 @@ import java.util.Objects;
  * 5 property_name property_value
  * 6 as 0, for an ID that is imported while a restore waits for its cut-over
  * 7 plan_id replay_end_offset
+ * 8 partition, to which the later entries 2 and 7 apply instead of the task's own
  * </pre>
  *
- * <p>Entries 3 to 6 need feature level 3, and entry 7 needs level 4.
+ * <p>Entries 3 to 6 need feature level 3, and entries 7 and 8 need level 4.
  */
 public final class ImportBatch {
     /** Receives the entries of a batch. */
@@ -44,6 +45,8 @@ public final class ImportBatch {
         void visitHandover(long startOffset, long endOffset, boolean isFinal);
 
         default void visitPlan(String planId, long replayEndOffset) {}
+
+        default void visitPartition(int partition) {}
     }
 
     private static final byte FORMAT_VERSION = 1;
@@ -55,6 +58,7 @@ public final class ImportBatch {
     private static final byte PROPERTY_ENTRY = 5;
     private static final byte DEFERRED_ID_ENTRY = 6;
     private static final byte PLAN_ENTRY = 7;
+    private static final byte PARTITION_ENTRY = 8;
     private static final int MAX_ENTRY_BYTES = 2 * Payments.MAX_ID_BYTES + 32;
 
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
@@ -119,6 +123,12 @@ public final class ImportBatch {
         Varints.writeLong(replayEndOffset, buffer);
     }
 
+    /** Makes the following handover steps and plans of this batch apply to the added input {@code partition}. */
+    public void selectPartition(int partition) {
+        writeType(PARTITION_ENTRY);
+        Varints.writeLong(partition, buffer);
+    }
+
     /** Removes the entries, and keeps the memory. */
     public void clear() {
         buffer.position(1);
@@ -156,6 +166,10 @@ public final class ImportBatch {
                 if (type == HANDOVER_ENTRY) {
                     visitor.visitHandover(
                             Varints.readLong(input), Varints.readLong(input), Varints.readLong(input) != 0);
+                    continue;
+                }
+                if (type == PARTITION_ENTRY) {
+                    visitor.visitPartition((int) Varints.readLong(input));
                     continue;
                 }
                 if (type == PLAN_ENTRY) {

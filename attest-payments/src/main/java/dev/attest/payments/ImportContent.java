@@ -1,7 +1,8 @@
 package dev.attest.payments;
 
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +16,13 @@ public final class ImportContent {
         return scanEntries(value, (merchant, paymentId) -> {}).hasHandover;
     }
 
-    /** Returns the end offset of a handover if {@code value} has its last step. */
-    public static OptionalLong findTakeoverOffset(byte[] value) {
-        return scanEntries(value, (merchant, paymentId) -> {}).takeoverOffset;
+    /** Returns, by input partition, the end offset of each handover of {@code task} whose last step is in {@code value}. */
+    public static Map<Integer, Long> findTakeoverOffsets(byte[] value, int task) {
+        Map<Integer, Long> offsets = new TreeMap<>();
+        scanEntries(value, (merchant, paymentId) -> {})
+                .takeoverOffsets
+                .forEach((partition, offset) -> offsets.putIfAbsent(partition < 0 ? task : partition, offset));
+        return offsets;
     }
 
     /** Returns whether {@code value} has a seen ID or a total. */
@@ -56,7 +61,10 @@ public final class ImportContent {
         private boolean hasRows;
         private boolean hasTotals;
         private boolean hasHandover;
-        private OptionalLong takeoverOffset = OptionalLong.empty();
+        private final Map<Integer, Long> takeoverOffsets = new LinkedHashMap<>();
+
+        /** Negative for the task's own. */
+        private int partition = -1;
 
         Scan(BiConsumer<byte[], byte[]> idAction) {
             this.idAction = idAction;
@@ -77,9 +85,14 @@ public final class ImportContent {
         @Override
         public void visitHandover(long startOffset, long endOffset, boolean isFinal) {
             hasHandover = true;
-            if (isFinal && takeoverOffset.isEmpty()) {
-                takeoverOffset = OptionalLong.of(endOffset);
+            if (isFinal) {
+                takeoverOffsets.putIfAbsent(partition, endOffset);
             }
+        }
+
+        @Override
+        public void visitPartition(int partition) {
+            this.partition = partition;
         }
 
         @Override

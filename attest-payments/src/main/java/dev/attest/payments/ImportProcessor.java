@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -40,21 +41,26 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final KeyValueStore<byte[], byte[]> importedTotals;
     private final OpenImports openImports;
     private final Partitioner partitioner;
-    private final Handover handover;
+    private final IntFunction<Handover> handovers;
     private final PartitionCheck partitionCheck;
     private final Predicate<byte[]> hasTotal;
     private final List<Runnable> additions = new ArrayList<>();
     private final Map<String, String> properties = new HashMap<>();
     private final TaskContext task;
     private final long windowSeconds;
+    private Handover handover;
     private long batchOffset;
     private long latestRefusedIdMs;
     private long deferredTimeMs;
 
     ImportProcessor(
-            TaskContext task, WindowedSetSpec<byte[], byte[]> seenIdsSpec, Partitioner partitioner, Handover handover) {
+            TaskContext task,
+            WindowedSetSpec<byte[], byte[]> seenIdsSpec,
+            Partitioner partitioner,
+            IntFunction<Handover> handovers) {
         this.task = task;
-        this.handover = handover;
+        this.handovers = handovers;
+        handover = handovers.apply(task.getPartition());
         windowSeconds = seenIdsSpec.window().toSeconds();
         this.partitioner = partitioner;
         partitionCheck = task.getPartitionCheck();
@@ -89,6 +95,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
             }
             updateLedger(ledger -> ledger.withMarkerOffset(batchOffset));
         }
+        visitPartition(task.getPartition());
         properties.clear();
         deferredTimeMs = 0;
         latestRefusedIdMs = -1;
@@ -207,6 +214,11 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         importedTotals.put(
                 key,
                 update.apply(ImportLedger.decodeValue(importedTotals.get(key))).encodeValue());
+    }
+
+    @Override
+    public void visitPartition(int partition) {
+        handover = handovers.apply(partition);
     }
 
     @Override

@@ -71,11 +71,16 @@ public final class Payments {
                         task -> new PaymentProcessor(
                                 task,
                                 new SeenIds(task, seenIds),
-                                new ResultOutput(task, task.getOutput(results), task.getHandover(payments))))
+                                partition -> new ResultOutput(
+                                        task,
+                                        partition,
+                                        task.getOutput(results),
+                                        task.getHandover(payments, partition))))
                 .addInput(
                         IMPORTS,
                         InputMode.PRIORITY,
-                        task -> new ImportProcessor(task, seenIds, partitioner, task.getHandover(payments)))
+                        task -> new ImportProcessor(
+                                task, seenIds, partitioner, partition -> task.getHandover(payments, partition)))
                 .checkPartitioning(partitioner, TOTALS, TotalKeys::decodeMerchant, seenIds)
                 .addQuery(TOTALS_QUERY)
                 .allowDryRuns()

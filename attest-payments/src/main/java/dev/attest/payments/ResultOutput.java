@@ -8,8 +8,13 @@ import java.util.List;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 
-/** Writes the result of each payment, unless the task replays that payment. */
-record ResultOutput(TaskContext task, Output<byte[], byte[]> results, Handover handover) {
+/** Writes the result of each payment of one input partition, unless the task replays that payment. */
+record ResultOutput(
+        TaskContext task, int partition, ResultWriter writer, Output<byte[], byte[]> results, Handover handover) {
+    ResultOutput(TaskContext task, int partition, Output<byte[], byte[]> results, Handover handover) {
+        this(task, partition, new ResultWriter(partition), results, handover);
+    }
+
     void emitResult(InputRecord<byte[], ?> record, byte[] result) {
         if (handover.isReplayed(record.getOffset())) {
             handover.reportReplayedResult(

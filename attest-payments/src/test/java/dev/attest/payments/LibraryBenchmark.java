@@ -25,7 +25,9 @@ import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.LogQueries;
 import dev.attest.program.Program;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Clock;
+import dev.attest.runtime.Request;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
@@ -55,6 +57,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -243,6 +246,11 @@ public final class LibraryBenchmark {
                         (proxy, method, arguments) -> switch (method.getName()) {
                             case "getBrokerTimeLowerBoundMs" -> System.currentTimeMillis();
                             case "getPinnedPartitionCount" -> 1;
+                            case "probePartitionCounts" ->
+                                new Request<>(
+                                        "probe",
+                                        new BlockingScheduling(),
+                                        () -> CompletableFuture.completedFuture(true));
                             default -> InvocationHandler.invokeDefault(proxy, method, arguments);
                         })));
     }

@@ -114,7 +114,7 @@ public final class ApplicationTasks implements AutoCloseable {
     /** Returns the topic {@code name}, unless the application cannot be reading it. */
     TopicView requireInput(String name) {
         TopicView input = TopicView.requireInput(cluster, name);
-        if (input.partitionCount() != importTopic.partitionCount()) {
+        if (input.partitionCount() % importTopic.partitionCount() != 0) {
             throw new ConfigurationException("Topic " + name + " has " + input.partitionCount()
                     + " partitions, but the application has " + importTopic.partitionCount() + " tasks; check --input");
         }

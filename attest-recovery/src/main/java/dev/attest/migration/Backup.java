@@ -104,7 +104,10 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
             positions.stream()
                     .filter(position -> position.partition() < taskCount)
                     .forEach(position -> timesMs[position.partition()] = position.streamTimeMs());
-        } else if (positions.size() == partitionCount) {
+        } else if (positions.stream()
+                        .filter(position -> !position.isAddedPartition())
+                        .count()
+                == partitionCount) {
             Arrays.fill(
                     timesMs,
                     positions.stream()

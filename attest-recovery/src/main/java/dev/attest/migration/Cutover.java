@@ -48,10 +48,27 @@ public final class Cutover {
             @Nullable OldSystem oldSystem,
             Supplier<Optional<String>> stalledTask,
             PrintWriter output) {
+        while (true) {
+            try {
+                attemptCutover(cluster, request, oldSystem, stalledTask, output);
+                return;
+            } catch (TopicView.GrownException e) {
+                output.println("Topic " + request.inputTopic() + " has gained partitions; starting again.");
+            }
+        }
+    }
+
+    private static void attemptCutover(
+            Cluster cluster,
+            CutoverRequest request,
+            @Nullable OldSystem oldSystem,
+            Supplier<Optional<String>> stalledTask,
+            PrintWriter output) {
         try (var tasks =
                 new ApplicationTasks(cluster, request.applicationId(), ImportSession.DEFAULT_TIMEOUT, output)) {
             TopicView input = tasks.requireInput(request.inputTopic());
-            List<SnapshotPosition> stated = StartCheck.readPositions(request.positionsFile(), input);
+            List<SnapshotPosition> stated = StartCheck.readPositions(
+                    request.positionsFile(), input, tasks.getSession().getPartitionCount());
             tasks.requireFeatureLevel(FeatureLevel.LEVEL_3, ImportSession.DEFAULT_TIMEOUT);
             Supplier<TaskPhases> lastPhases = () -> new TaskPhases(input, tasks.readLastProgress());
             // A task that an earlier run has let take over answers no request before it is live.
@@ -88,26 +105,27 @@ public final class Cutover {
         long[] groupOffsets = follower == null
                 ? replay.getStartOffsets()
                 : follower.followGroup(phases, restore.getProperties(), request.isOldSystemStopped(), replay.output());
-        if (!phases.listPendingTasks().isEmpty()) {
-            takeOver(phases.listPendingTasks(), groupOffsets);
+        if (!phases.listPendingPartitions().isEmpty()) {
+            takeOver(phases.listPendingPartitions(), groupOffsets);
         }
         Replay.waitUntil(input.cluster(), this::areAllTasksLive, replay.stalledTask(), replay.output());
         // The answer to this request publishes the offsets at the end of the replay.
         tasks.getSession().requestLedgers();
+        input.requireSamePartitions();
         if (oldSystem == null) {
             new ResultCheck(replay, restore, observePredecessors()).compareNewOutput();
             review.requireEqualResults();
         }
     }
 
-    private void takeOver(List<Integer> pendingTasks, long[] groupOffsets) {
+    private void takeOver(List<Integer> pendingPartitions, long[] groupOffsets) {
         Predecessors fenced = observePredecessors();
         fenced.fenceApplications(replay.output());
         // They could commit payments and import rows until the fence.
         Predecessors predecessors = observePredecessors();
         review.checkRisk(Risk.MISSING_IMPORTS, () -> predecessors.describeMissingImports(replay.getStartOffsets()));
         TakeoverPlanner.Takeover takeover = new ResultCheck(replay, restore, predecessors)
-                .planTakeover(pendingTasks, oldSystem == null ? null : groupOffsets);
+                .planTakeover(pendingPartitions, oldSystem == null ? null : groupOffsets);
         long[] offsets = input.fillOffsets(takeover.resultOffsets(), groupOffsets);
         // A concurrent run can have extended the replay.
         TaskPhases phases = takeover.expectedDigests().isEmpty() ? replay.readPhases() : replay.replayPayments(offsets);
@@ -115,7 +133,7 @@ public final class Cutover {
                 Risk.DIFFERENT_RESULTS,
                 () -> TakeoverPlanner.findDifferences(
                         takeover.expectedDigests(),
-                        task -> ReplayDigest.fromProgress(phases.commits().get(task), input.name()),
+                        partition -> ReplayDigest.fromProgress(phases.getCommit(partition), phases.getName(partition)),
                         restore.hasOriginalTotals()));
         review.requireEqualResults();
         review.checkTasks(
@@ -126,7 +144,7 @@ public final class Cutover {
                 new Plan.Step("record the replaced applications", fenced::recordSuccessor),
                 new Plan.Step(
                         "let the tasks take over",
-                        () -> replay.takeOver(phases.listPendingTasks(), offsets, fetchReplayEnds(offsets))));
+                        () -> replay.takeOver(phases.listPendingPartitions(), offsets, fetchReplayEnds(offsets))));
     }
 
     /** Returns an upper bound of the old system's offsets. Its results can have expired, and a mirror of them can lag. */
@@ -138,6 +156,7 @@ public final class Cutover {
     }
 
     private boolean areAllTasksLive() {
+        input.requireSamePartitions();
         TaskPhases phases = new TaskPhases(input, tasks.readLastProgress());
         return phases.describeDeferringTask()
                 .or(() -> phases.describeUnplannedReplay(restore))

@@ -4,6 +4,7 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
+import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
@@ -16,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -87,7 +90,13 @@ final class ExportSource {
             throw new IllegalStateException(
                     "Task " + partition + " has not verified its replay of lost commits" + REMEDY);
         }
-        for (String topic : pinnedIds.keySet()) {
+        Set<String> names = new TreeSet<>(pinnedIds.keySet());
+        names.addAll(progress.positions().keySet());
+        publishedOffsets.keySet().stream()
+                .filter(input -> input.partition() % taskCount == partition)
+                .forEach(input -> names.add(InputNames.formatName(input, partition)));
+        names.removeIf(name -> !pinnedIds.containsKey(InputNames.getTopic(name)));
+        for (String topic : names) {
             if (HandoverState.fromProgress(progress, topic).equals(HandoverState.HELD)) {
                 throw new IllegalStateException("Task " + partition + " has no position in topic " + topic
                         + " yet. Export after 'attest cutover'; until then, keep the imported files as the backup");
@@ -98,7 +107,7 @@ final class ExportSource {
                         "Task " + partition + " has a position in a former topic " + topic + REMEDY);
             }
             long offset = TaskPhases.getOffset(progress, topic);
-            Long published = publishedOffsets.get(new TopicPartition(topic, partition));
+            Long published = publishedOffsets.get(InputNames.parseName(topic, partition));
             if (published != null && published > offset) {
                 throw new IllegalStateException("The changelog of task " + partition + " ends at offset " + offset
                         + " of topic " + topic + ", but the application's consumer group has offset "
@@ -109,36 +118,43 @@ final class ExportSource {
         }
     }
 
-    /** {@code inputTopic} is used only if the task has positions in several inputs. */
-    SnapshotPosition createPosition(
+    /** Returns a row for each input partition of the task. {@code inputTopic} is used only if it has positions in several inputs. */
+    List<SnapshotPosition> createPositions(
             int partition,
             InputProgress progress,
             String inputTopic,
             Function<String, TaskContent> contentByFingerprint) {
         List<String> inputs = new ArrayList<>(progress.positions().keySet());
         inputs.remove(importTopic);
+        inputs.removeIf(InputNames::isAdded);
         if (inputs.isEmpty()) {
-            return new SnapshotPosition(
-                    partition, 0, progress.streamTimeMs(), "", contentByFingerprint.apply(InputFingerprint.UNKNOWN));
+            return List.of(new SnapshotPosition(
+                    partition, 0, progress.streamTimeMs(), "", contentByFingerprint.apply(InputFingerprint.UNKNOWN)));
         }
         String input = inputs.size() == 1 ? inputs.get(0) : inputTopic;
-        InputPosition position = progress.positions().get(input);
-        if (position == null) {
+        if (!inputs.contains(input)) {
             throw new ConfigurationException(
                     "task " + partition + " has positions in the topics " + inputs + "; name one with --input");
         }
         UUID id = progress.topicIds().containsKey(input) ? progress.topicIds().get(input) : pinnedIds.get(input);
         String topicId = id == null ? "" : TopicView.formatId(id);
-        String fingerprint = currentTopics
-                .computeIfAbsent(input, cluster::findTopic)
-                .filter(topic -> topic.id().toString().equals(topicId))
-                .map(topic -> InputFingerprint.computeFingerprint(topic, partition, position))
-                .orElse(InputFingerprint.UNKNOWN);
-        return new SnapshotPosition(
-                partition,
-                Math.max(0, position.offset()),
-                progress.streamTimeMs(),
-                topicId,
-                contentByFingerprint.apply(fingerprint));
+        List<SnapshotPosition> rows = new ArrayList<>();
+        for (TopicPartition source : InputNames.listPartitions(input, partition, progress)) {
+            InputPosition position =
+                    Objects.requireNonNull(progress.positions().get(InputNames.formatName(source, partition)));
+            String fingerprint = currentTopics
+                    .computeIfAbsent(input, cluster::findTopic)
+                    .filter(topic -> topic.id().toString().equals(topicId))
+                    .map(topic -> InputFingerprint.computeFingerprint(topic, source.partition(), position))
+                    .orElse(InputFingerprint.UNKNOWN);
+            TaskContent content = contentByFingerprint.apply(fingerprint);
+            rows.add(new SnapshotPosition(
+                    source.partition(),
+                    Math.max(0, position.offset()),
+                    progress.streamTimeMs(),
+                    topicId,
+                    rows.isEmpty() ? content : content.forAddedPartition(fingerprint)));
+        }
+        return rows;
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.migration;
 
+import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Relates the exported application and its input to an input with another topic ID. That is either a new topic, which
@@ -162,41 +164,52 @@ final class ExportedInput {
             return findings;
         }
         try (ChangelogSource changelog = input.cluster().openChangelog(id)) {
-            sourceTasks.stream()
-                    .filter(task -> task.partition() >= 0 && task.partition() < commits.size())
-                    .forEach(task -> {
-                        InputProgress progress = commits.get(task.partition());
-                        progress.positions().forEach((topic, position) -> {
-                            UUID topicId = progress.topicIds().get(topic);
-                            boolean isMoved = topicId != null
-                                    && !topicIds.isEmpty()
-                                    && !topicIds.contains(TopicView.formatId(topicId));
-                            if (!topic.equals(Payments.IMPORTS.resolveName(id))
-                                    && (isMoved
-                                            || (position.offset() > task.nextOffset()
-                                                    && !isStateUnchanged(changelog, task, topic)))) {
-                                findings.add("This cluster lacks the exported input, whose partition "
-                                        + task.partition() + " the backup reflects only up to offset "
-                                        + task.nextOffset() + ". Application " + id + " has continued "
-                                        + (isMoved ? "in another topic" : "to offset " + position.offset()));
-                            }
-                        });
-                    });
+            for (int task = 0; task < commits.size(); task++) {
+                for (String name : commits.get(task).positions().keySet()) {
+                    if (!name.equals(Payments.IMPORTS.resolveName(id))) {
+                        describeLaterCommit(id, changelog, task, name, commits.get(task))
+                                .ifPresent(findings::add);
+                    }
+                }
+            }
         }
         return findings;
+    }
+
+    /** Describes {@code progress} of {@code task} if it has continued after the backup in the input partition {@code name}. */
+    private Optional<String> describeLaterCommit(
+            String id, ChangelogSource changelog, int task, String name, InputProgress progress) {
+        if (sourceTasks.stream().noneMatch(source -> source.partition() == task)) {
+            return Optional.empty();
+        }
+        TopicPartition source = InputNames.parseName(name, task);
+        long nextOffset = sourceTasks.stream()
+                .filter(exported -> exported.partition() == source.partition())
+                .mapToLong(RestoreState.SourceTask::nextOffset)
+                .findFirst()
+                .orElse(0);
+        UUID topicId = progress.topicIds().get(source.topic());
+        boolean isMoved = topicId != null && !topicIds.isEmpty() && !topicIds.contains(TopicView.formatId(topicId));
+        long offset = TaskPhases.getOffset(progress, name);
+        return isMoved || (offset > nextOffset && !isStateUnchanged(changelog, task, name, nextOffset))
+                ? Optional.of("This cluster lacks the exported input, whose partition " + source.partition()
+                        + " the backup reflects only up to offset " + nextOffset + ". Application " + id
+                        + " has continued "
+                        + (isMoved ? "in another topic" : "to offset " + offset))
+                : Optional.empty();
     }
 
     /**
      * Returns whether the changelog shows the same totals and stream time from the backup's offset to its end. Every accepted
      * payment increments a count in the totals, whereas markers and aborted records advance only the offset.
      */
-    private static boolean isStateUnchanged(ChangelogSource changelog, RestoreState.SourceTask task, String topic) {
+    private static boolean isStateUnchanged(ChangelogSource changelog, int task, String topic, long nextOffset) {
         record State(OptionalLong totalsDigest, long streamTimeMs) {}
-        OffsetRange range = changelog.getOffsets(task.partition());
+        OffsetRange range = changelog.getOffsets(task);
         for (long span = 8, startOffset = range.end(); startOffset > range.start(); span *= 8) {
             startOffset = Math.max(range.start(), range.end() - span);
             NavigableMap<Long, State> statesByOffset = new TreeMap<>();
-            changelog.readCommits(task.partition(), startOffset, 0, commit -> {
+            changelog.readCommits(task, startOffset, 0, commit -> {
                 InputProgress progress = commit.record().getHeader().progress();
                 statesByOffset.put(
                         TaskPhases.getOffset(progress, topic),
@@ -204,10 +217,9 @@ final class ExportedInput {
                                 KeyValueReplay.findDigest(commit, PaymentResults.TOTALS_STORE_NAME),
                                 progress.streamTimeMs()));
             });
-            Set<State> states =
-                    Set.copyOf(statesByOffset.tailMap(task.nextOffset()).values());
-            if (states.size() > 1 || statesByOffset.floorKey(task.nextOffset()) != null) {
-                State exported = statesByOffset.get(task.nextOffset());
+            Set<State> states = Set.copyOf(statesByOffset.tailMap(nextOffset).values());
+            if (states.size() > 1 || statesByOffset.floorKey(nextOffset) != null) {
+                State exported = statesByOffset.get(nextOffset);
                 return states.size() == 1
                         && exported != null
                         && exported.totalsDigest().isPresent();

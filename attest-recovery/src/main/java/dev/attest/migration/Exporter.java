@@ -53,7 +53,7 @@ public final class Exporter {
     private final PrintWriter output;
     private final LongAdder idCount = new LongAdder();
     private final LongAdder totalCount = new LongAdder();
-    private final Map<Integer, SnapshotPosition> positions = new ConcurrentSkipListMap<>();
+    private final Map<Integer, List<SnapshotPosition>> positions = new ConcurrentSkipListMap<>();
 
     private Exporter(Request request, PrintWriter output) {
         this.request = request;
@@ -70,7 +70,8 @@ public final class Exporter {
                 ExportDirectory directory = new ExportDirectory(request.outputDirectory())) {
             exporter.exportTasks(
                     source, new ExportSource(source, cluster, request.applicationId()), program, directory);
-            directory.publishFiles(List.copyOf(exporter.positions.values()));
+            directory.publishFiles(
+                    exporter.positions.values().stream().flatMap(List::stream).toList());
         }
         output.printf(
                 Locale.ROOT,
@@ -123,7 +124,7 @@ public final class Exporter {
         }
     }
 
-    private SnapshotPosition writeRows(
+    private List<SnapshotPosition> writeRows(
             TaskSnapshot snapshot,
             ExportSource evidence,
             ApplicationProgram program,
@@ -167,7 +168,7 @@ public final class Exporter {
         }
         String idsChecksum = ids.computeChecksum();
         String totalsChecksum = totals.computeChecksum();
-        return evidence.createPosition(
+        return evidence.createPositions(
                 partition,
                 progress,
                 request.inputTopic(),

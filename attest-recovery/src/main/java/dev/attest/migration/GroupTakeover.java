@@ -2,7 +2,6 @@ package dev.attest.migration;
 
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
-import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.store.InputProgress;
@@ -21,11 +20,12 @@ public final class GroupTakeover {
         long[] offsets = input.fillOffsets(groupOffsets, input.fetchOffsets(Cluster.Bound.LOG_START));
         try (ImportSession session =
                 ImportSession.openSession(input.cluster(), applicationId, ImportSession.DEFAULT_TIMEOUT, output)) {
-            for (int task = 0; task < session.getPartitionCount(); task++) {
-                ImportBatch batch = new ImportBatch();
-                batch.addHandover(offsets[task], offsets[task], /* isFinal= */ true, 0);
-                session.sendRequest(task, batch);
+            HandoverBatches batches = new HandoverBatches(session);
+            for (int partition = 0; partition < offsets.length; partition++) {
+                batches.selectBatch(partition)
+                        .addHandover(offsets[partition], offsets[partition], /* isFinal= */ true, 0);
             }
+            batches.sendBatches();
             session.flushBatches();
         }
     }

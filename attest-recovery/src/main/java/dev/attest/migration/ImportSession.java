@@ -55,7 +55,7 @@ public final class ImportSession implements AutoCloseable {
                         output));
     }
 
-    static TopicView requireImportTopic(Cluster cluster, String applicationId) {
+    public static TopicView requireImportTopic(Cluster cluster, String applicationId) {
         return TopicView.requireTopic(
                 cluster,
                 Payments.IMPORTS.resolveName(applicationId),

@@ -120,13 +120,13 @@ public final class Importer {
         TopicView input = tasks.requireInput(request.inputTopic());
         new TaskPhases(input, commits).describeDeferringTask().ifPresent(Importer::refuseDuringReplay);
         String mismatch = PartitionerCheck.findMismatch(
-                request.partitioner(), PartitionerCheck.sampleRecords(input), input.partitionCount());
+                request.partitioner(), PartitionerCheck.sampleRecords(input), session.getPartitionCount());
         computeChecksums(files.stream()
                 .filter(file -> !checksums.containsKey(file)
                         && (backup == null || !backup.files().contains(file)))
                 .toList());
         // With the same partition count, the rows of a backup keep their partitions, and the partitioner is unused.
-        if (backup != null && backup.partitionCount() != input.partitionCount() && mismatch != null) {
+        if (backup != null && backup.partitionCount() != session.getPartitionCount() && mismatch != null) {
             throw new ConfigurationException(mismatch);
         }
         try (var recorder = new RunRecorder(tasks, describeFiles(), backup != null)) {
@@ -259,7 +259,7 @@ public final class Importer {
                     "A cut-over has begun to replay payments. Finish it with 'attest cutover' and its first positions, or import these files into a new application");
         }
         if (phases.hasAnyStarted()
-                && phases.streamTasks()
+                && phases.streamPartitions()
                         .anyMatch(task -> phases.getPhase(task).planId().isEmpty())) {
             phases.describeUnplannedReplay(new RestoreState(tasks.readProperties()))
                     .ifPresent(Importer::refuseDuringReplay);

@@ -45,9 +45,9 @@ final class PartitionerCheck {
 
     /** Returns why {@code partitioner} cannot have produced {@code sample}, or null if it can. */
     static @Nullable String findMismatch(
-            Partitioner partitioner, List<ConsumerRecord<byte[], byte[]>> sample, int partitionCount) {
+            Partitioner partitioner, List<ConsumerRecord<byte[], byte[]>> sample, int taskCount) {
         Function<Partitioner, Optional<ConsumerRecord<byte[], byte[]>>> findMisplaced = candidate -> sample.stream()
-                .filter(record -> candidate.selectPartition(record.key(), partitionCount) != record.partition())
+                .filter(record -> candidate.selectPartition(record.key(), taskCount) != record.partition() % taskCount)
                 .findFirst();
         String remedy = Partitioner.HASHES.stream()
                 .filter(candidate -> findMisplaced.apply(candidate).isEmpty())

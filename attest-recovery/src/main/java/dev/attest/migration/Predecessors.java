@@ -1,6 +1,7 @@
 package dev.attest.migration;
 
 import dev.attest.execution.HandoverState;
+import dev.attest.log.Topics;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import java.io.PrintWriter;
@@ -88,12 +89,12 @@ final class Predecessors {
         return isReusedId(id) ? Map.of() : input.fetchGroupOffsets(id);
     }
 
-    /** Returns the input offset of the last commit of {@code task} in the changelog of {@code id}, or -1. */
-    long readChangelogOffset(String id, int task) {
-        List<InputProgress> progress = isReusedId(id) ? List.of() : applications.getProgress(id);
-        return task >= progress.size() || progress.get(task).equals(InputProgress.INITIAL)
+    /** Returns the offset of the input {@code partition} in the last commit of its task in the changelog of {@code id}, or -1. */
+    long readChangelogOffset(String id, int partition) {
+        TaskPhases phases = new TaskPhases(input, isReusedId(id) ? List.of() : applications.getProgress(id));
+        return phases.commits().isEmpty() || phases.getCommit(partition).equals(InputProgress.INITIAL)
                 ? -1
-                : TaskPhases.getOffset(progress.get(task), input.name());
+                : phases.getOffset(partition);
     }
 
     /** Returns whether the backup's output is among {@code topics}, and has deleted no record. */
@@ -149,7 +150,10 @@ final class Predecessors {
         List<ImportLineage.Importer> importers = listImporters(startOffsets);
         return restore.hasBackup() && restore.findApplicationId().isEmpty() && importers.isEmpty()
                 ? new ExportedInput(tasks, input, restore, applications).describeUnnamedSource()
-                : new RepeatedImportCheck(tasks, applications, restore.listImportOffsets(input.partitionCount()))
+                : new RepeatedImportCheck(
+                                tasks,
+                                applications,
+                                restore.listImportOffsets(tasks.getSession().getPartitionCount()))
                         .describeMissingImports(importers, this::isExported);
     }
 
@@ -179,9 +183,17 @@ final class Predecessors {
                     .map(other -> other.usesTopic(getOwnOutput()))
                     .orElse(true);
             ApplicationFence.fencePredecessor(
-                    input.cluster(), id, tasks.getApplicationId(), input.partitionCount(), sharesOutput);
+                    input.cluster(), id, tasks.getApplicationId(), countTasks(id), sharesOutput);
             output.println("Halted and fenced application " + id + ".");
         }
+    }
+
+    /** The input's partition count is an upper bound if the changelog is lost. */
+    private int countTasks(String id) {
+        return input.cluster()
+                .findTopic(Topics.createInternal(id).getChangelog())
+                .map(changelog -> Math.min(changelog.partitionCount(), input.partitionCount()))
+                .orElse(input.partitionCount());
     }
 
     /** Tells a later restore that the new application has taken their imports over. */
@@ -274,12 +286,13 @@ final class Predecessors {
         Map<Integer, Long> published = input.fetchGroupOffsets(id);
         List<Long> startOffsets = new ArrayList<>();
         List<Long> endOffsets = new ArrayList<>();
-        for (int task = 0; task < Math.min(progress.size(), input.partitionCount()); task++) {
-            HandoverState handover = HandoverState.fromProgress(progress.get(task), input.name());
+        TaskPhases phases = new TaskPhases(input, progress);
+        for (int partition = 0; !progress.isEmpty() && partition < input.partitionCount(); partition++) {
+            HandoverState handover = phases.getHandover(partition);
             startOffsets.add(Math.max(0, handover.startOffset()));
             endOffsets.add(Math.max(
-                    Math.max(published.getOrDefault(task, 0L), handover.endOffset()),
-                    TaskPhases.getOffset(progress.get(task), input.name())));
+                    Math.max(published.getOrDefault(partition, 0L), handover.endOffset()),
+                    phases.getOffset(partition)));
         }
         return new ImportLineage.Candidate(
                 id,

@@ -33,7 +33,11 @@ record Replay(
 
     /** Lets the tasks process the payments below {@code endOffsets}, without results. */
     void admitPayments(long[] endOffsets) {
-        positions.forEach(position -> sendHandover(position.partition(), endOffsets, endOffsets, /* isFinal= */ false));
+        sendHandovers(
+                positions.stream().map(SnapshotPosition::partition).toList(),
+                endOffsets,
+                endOffsets,
+                /* isFinal= */ false);
         tasks.getSession().flushBatches();
     }
 
@@ -46,13 +50,15 @@ record Replay(
         return readPhases();
     }
 
-    /** Lets {@code pendingTasks} write results from {@code resultOffsets} on. Each becomes live at its element of {@code replayEnds}. */
-    void takeOver(List<Integer> pendingTasks, long[] resultOffsets, long[] replayEnds) {
-        pendingTasks.forEach(task -> sendHandover(task, resultOffsets, replayEnds, /* isFinal= */ true));
+    /** Lets the payments of {@code pendingPartitions} get results from {@code resultOffsets} on. Each becomes live at its element of {@code replayEnds}. */
+    void takeOver(List<Integer> pendingPartitions, long[] resultOffsets, long[] replayEnds) {
+        sendHandovers(pendingPartitions, resultOffsets, replayEnds, /* isFinal= */ true);
         var unused = readPhases();
     }
 
     long measureLag(long[] expectedOffsets) {
+        // A task waits for the handover of an added partition.
+        input.requireSamePartitions();
         return input.measureLag(
                 input.fillOffsets(input.fetchGroupOffsets(tasks.getApplicationId()), getStartOffsets()),
                 expectedOffsets);
@@ -73,14 +79,17 @@ record Replay(
         }
     }
 
-    private void sendHandover(int task, long[] endOffsets, long[] replayEnds, boolean isFinal) {
-        ImportBatch batch = new ImportBatch();
-        batch.addPlan(review.getPlanId(), replayEnds[task]);
-        batch.addHandover(
-                positions.get(task).nextOffset(),
-                endOffsets[task],
-                isFinal,
-                positions.get(task).streamTimeMs());
-        tasks.getSession().sendRequest(task, batch);
+    private void sendHandovers(List<Integer> partitions, long[] endOffsets, long[] replayEnds, boolean isFinal) {
+        HandoverBatches batches = new HandoverBatches(tasks.getSession());
+        for (int partition : partitions) {
+            ImportBatch batch = batches.selectBatch(partition);
+            batch.addPlan(review.getPlanId(), replayEnds[partition]);
+            batch.addHandover(
+                    positions.get(partition).nextOffset(),
+                    endOffsets[partition],
+                    isFinal,
+                    positions.get(partition).streamTimeMs());
+        }
+        batches.sendBatches();
     }
 }

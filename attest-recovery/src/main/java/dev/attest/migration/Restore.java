@@ -40,9 +40,7 @@ final class Restore {
         openingProperties = state.takeAdditions();
         backup.checksums().forEach(state::addFile);
         List<InputProgress> commits = tasks.readProgress();
-        handovers = commits.stream()
-                .map(progress -> HandoverState.fromProgress(progress, input.name()))
-                .toList();
+        handovers = new TaskPhases(input, commits).streamHandovers().toList();
         for (SnapshotPosition position : backup.positions()) {
             if (position.topicId().equals(input.id().toString())) {
                 checkStart(position, handovers.get(position.partition()));

@@ -21,7 +21,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of {@code positions.csv}: the input that a snapshot of one task reflects.
+ * A row of {@code positions.csv}: the part of one input partition that a snapshot of its task reflects.
  *
  * @param nextOffset the first input record that it does not reflect
  * @param topicId the ID of the input topic, or empty if it is unknown
@@ -41,15 +41,30 @@ record SnapshotPosition(
     private static final String TOPIC_ID = "topic_id";
     private static final String ROW_CHECKSUM = "row_sha256";
 
-    /** Returns one position for each partition, in order. The stream time and the topic ID are optional. */
-    static List<SnapshotPosition> readPositions(Path file, int partitionCount) {
-        List<SnapshotPosition> positions = readRows(file);
+    /** Returns one position for each partition, in order. The stream time and the topic ID are optional. A backup of {@code taskCount}
+     * tasks reflects nothing of a partition that was added later.
+     */
+    static List<SnapshotPosition> readPositions(Path file, int partitionCount, int taskCount) {
+        List<SnapshotPosition> positions = new ArrayList<>(readRows(file));
+        TaskContent content = positions.isEmpty() ? null : positions.get(0).content();
+        if (content != null && content.partitionCount() == taskCount && positions.size() >= taskCount) {
+            for (int partition = taskCount; partition < partitionCount; partition++) {
+                if (partition == positions.size() || positions.get(partition).partition() > partition) {
+                    SnapshotPosition own = positions.get(partition % taskCount);
+                    positions.add(partition, new SnapshotPosition(partition, 0, own.streamTimeMs, own.topicId, null));
+                }
+            }
+        }
         if (!positions.stream()
                 .map(SnapshotPosition::partition)
                 .toList()
                 .equals(IntStream.range(0, partitionCount).boxed().toList())) {
             throw new ConfigurationException(file + " has " + positions.size()
-                    + " rows; expected exactly one for each partition from 0 to " + (partitionCount - 1));
+                    + " rows; expected exactly one for each partition from 0 to " + (partitionCount - 1)
+                    + (content == null || content.partitionCount() == taskCount
+                            ? ""
+                            : ". If the input has only gained partitions, start a new application with task.count="
+                                    + content.partitionCount()));
         }
         return positions;
     }
@@ -80,10 +95,18 @@ record SnapshotPosition(
             header.addAll(TaskContent.COLUMNS);
             header.addAll(List.of(Field.EXPORT_VERSION.toString(), ROW_CHECKSUM));
             writer.writeRecord(header);
-            positions.forEach(row -> writer.writeRecord(
-                    Stream.concat(row.streamValues(), Stream.of(RowDecoder.EXPORT_VERSION, row.computeChecksum()))
+            // A truncated file then lacks the row of a task, and not only one that counts as offset 0.
+            positions.stream()
+                    .sorted(Comparator.comparing(row -> !row.isAddedPartition()))
+                    .forEach(row -> writer.writeRecord(Stream.concat(
+                                    row.streamValues(), Stream.of(RowDecoder.EXPORT_VERSION, row.computeChecksum()))
                             .toList()));
         }
+    }
+
+    /** Returns whether the row is that of a further partition of a task, and so describes no files. */
+    boolean isAddedPartition() {
+        return content != null && partition >= content.partitionCount();
     }
 
     /** Covers the checksums of the task's files, so it identifies the task's snapshot. */

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The checks that precede a replay, which cannot be undone and refuses further imports. */
 record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, TaskPhases phases) {
-    /** Returns the rows of {@code file}, or offset 0 for each task if that is null. */
-    static List<SnapshotPosition> readPositions(@Nullable Path file, TopicView input) {
+    /** Returns the rows of {@code file}, or offset 0 for each partition if that is null. */
+    static List<SnapshotPosition> readPositions(@Nullable Path file, TopicView input, int taskCount) {
         if (file == null) {
             return IntStream.range(0, input.partitionCount())
                     .mapToObj(task -> new SnapshotPosition(task, 0, 0, "", null))
                     .toList();
         }
-        List<SnapshotPosition> positions = SnapshotPosition.readPositions(file, input.partitionCount());
+        List<SnapshotPosition> positions = SnapshotPosition.readPositions(file, input.partitionCount(), taskCount);
         if (positions.stream()
                         .allMatch(row -> row.content() == null
                                 && row.nextOffset() == 0
@@ -43,7 +43,7 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
         PlanReview review = replay.review();
         long[] logStarts = input.fetchOffsets(Cluster.Bound.LOG_START);
         long[] logEnds = input.fetchOffsets(Cluster.Bound.HIGH_WATERMARK);
-        phases.streamTasks().forEach(task -> checkTask(task, new OffsetRange(logStarts[task], logEnds[task])));
+        phases.streamPartitions().forEach(task -> checkTask(task, new OffsetRange(logStarts[task], logEnds[task])));
         restore.checkCutover(replay.positions(), input.id().toString());
         if (phases.isAnyHeld()) {
             checkImports(logStarts);
@@ -82,12 +82,14 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
         SnapshotPosition position = replay.positions().get(task);
         HandoverState state = phases.getHandover(task);
         // No takeover begins while a task is held, so that task has lost its state since. The others need nothing.
-        if (phases.isAnyHeld()
-                && state.isFinal()
-                && InputPhase.hasPlan(phases.commits().get(task), request.inputTopic())) {
+        if (phases.isAnyHeld() && state.isFinal() && InputPhase.hasPlan(phases.getCommit(task), phases.getName(task))) {
             return;
         }
         if (state.equals(HandoverState.NONE)) {
+            if (task >= phases.commits().size()) {
+                // The partition was added after the takeover.
+                return;
+            }
             throw new ConfigurationException(
                     "Task " + task + " does not wait for a cut-over of topic " + request.inputTopic()
                             + "; check --input, or start a new application with --await-cutover on every worker");

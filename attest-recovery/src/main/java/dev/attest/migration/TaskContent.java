@@ -51,6 +51,12 @@ record TaskContent(
                 values.next());
     }
 
+    /** Returns the columns for an added partition of the same task. */
+    TaskContent forAddedPartition(String fingerprint) {
+        return new TaskContent(
+                applicationId, partitionCount, windowSeconds, output, 0, "", 0, "", importOffset, fingerprint);
+    }
+
     Stream<Object> streamValues() {
         return Stream.of(
                 applicationId,

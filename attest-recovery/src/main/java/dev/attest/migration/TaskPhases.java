@@ -1,7 +1,9 @@
 package dev.attest.migration;
 
+import dev.attest.execution.AddedPartitions;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.InputPhase;
+import dev.attest.log.InputNames;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.List;
@@ -9,22 +11,31 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The committed state of every task in the application's {@code input}. */
+/** The committed state of every partition of the application's {@code input}. {@code commits} is by task. */
 record TaskPhases(TopicView input, List<InputProgress> commits) {
-    HandoverState getHandover(int task) {
-        return HandoverState.fromProgress(commits.get(task), input.name());
+    InputProgress getCommit(int partition) {
+        return commits.get(partition % commits.size());
     }
 
-    InputPhase getPhase(int task) {
-        return InputPhase.fromProgress(commits.get(task), input.name());
+    /** Returns the {@linkplain InputNames name} of {@code partition} in the commits of its task. */
+    String getName(int partition) {
+        return InputNames.formatName(input.getPartition(partition), partition % commits.size());
     }
 
-    IntStream streamTasks() {
-        return IntStream.range(0, commits.size());
+    HandoverState getHandover(int partition) {
+        return AddedPartitions.getHandover(getCommit(partition), getName(partition));
+    }
+
+    InputPhase getPhase(int partition) {
+        return InputPhase.fromProgress(getCommit(partition), getName(partition));
+    }
+
+    IntStream streamPartitions() {
+        return IntStream.range(0, input.partitionCount());
     }
 
     Stream<HandoverState> streamHandovers() {
-        return streamTasks().mapToObj(this::getHandover);
+        return streamPartitions().mapToObj(this::getHandover);
     }
 
     boolean areAllHeld() {
@@ -44,10 +55,10 @@ record TaskPhases(TopicView input, List<InputProgress> commits) {
         return streamHandovers().anyMatch(HandoverState::isFinal);
     }
 
-    /** Returns the tasks that have not taken over. */
-    List<Integer> listPendingTasks() {
-        return streamTasks()
-                .filter(task -> !getHandover(task).isFinal())
+    /** Returns the partitions that their tasks have not taken over. */
+    List<Integer> listPendingPartitions() {
+        return streamPartitions()
+                .filter(partition -> !getHandover(partition).isFinal())
                 .boxed()
                 .toList();
     }
@@ -58,15 +69,17 @@ record TaskPhases(TopicView input, List<InputProgress> commits) {
 
     /** Describes the first task that has taken over, and reads no import before the end of its replay. */
     Optional<String> describeDeferringTask() {
-        return streamTasks()
-                .filter(task -> getHandover(task).isFinal() && getPhase(task).isPlannedReplay())
-                .mapToObj(task -> describeReplay(task, getPhase(task).endOffset()))
+        return streamPartitions()
+                .filter(partition ->
+                        getHandover(partition).isFinal() && getPhase(partition).isPlannedReplay())
+                .mapToObj(partition ->
+                        describeReplay(partition, getPhase(partition).endOffset()))
                 .findFirst();
     }
 
     /** Describes the first task below the end of a replay without a plan. Release 0.3.0 recorded that end in {@code ledger}. */
     Optional<String> describeUnplannedReplay(RestoreState ledger) {
-        return streamTasks()
+        return streamPartitions()
                 .boxed()
                 .flatMap(task -> {
                     long endOffset = ledger.getReplayEnd(input.id().toString(), task);
@@ -81,8 +94,8 @@ record TaskPhases(TopicView input, List<InputProgress> commits) {
                 .findFirst();
     }
 
-    private long getOffset(int task) {
-        return getOffset(commits.get(task), input.name());
+    long getOffset(int partition) {
+        return getOffset(getCommit(partition), getName(partition));
     }
 
     /** Returns 0 if {@code progress} has no position in {@code topic}. */
@@ -91,8 +104,8 @@ record TaskPhases(TopicView input, List<InputProgress> commits) {
         return position == null ? 0 : Math.max(0, position.offset());
     }
 
-    private String describeReplay(int task, long endOffset) {
-        return "Task " + task + " is at offset " + getOffset(task) + " of a cut-over's replay, which ends at offset "
-                + endOffset;
+    private String describeReplay(int partition, long endOffset) {
+        return "Task " + partition % commits.size() + " is at offset " + getOffset(partition)
+                + " of a cut-over's replay, which ends at offset " + endOffset;
     }
 }

@@ -18,6 +18,24 @@ import org.apache.kafka.common.Uuid;
 
 /** Reads the offsets and the committed records of one topic. Arrays are indexed by partition. */
 public record TopicView(Cluster cluster, String name, Uuid id, int partitionCount) {
+    /** Ends the steps that depend on {@link #partitionCount}. */
+    static final class GrownException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        GrownException(String topic) {
+            super("Topic " + topic + " has gained partitions. Run this command again");
+        }
+    }
+
+    /** Throws {@link GrownException} if the topic now has more partitions. */
+    void requireSamePartitions() {
+        if (cluster.findTopic(name)
+                .filter(current -> current.partitionCount > partitionCount)
+                .isPresent()) {
+            throw new GrownException(name);
+        }
+    }
+
     /** {@code remedy} ends the message for an absent topic. */
     public static TopicView requireTopic(Cluster cluster, String name, String remedy) {
         return cluster.findTopic(name)

@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
+import dev.attest.log.InputNames;
 import dev.attest.plan.Loss;
 import dev.attest.store.InputProgress;
 import java.util.List;
@@ -27,8 +28,8 @@ record CopySelection(
         disk.positions().forEach((topic, position) -> {
             if (FormerPositions.isFormer(position)
                     && !FormerPositions.isUndecided(position)
-                    && log.getDescription().topics().containsKey(topic)) {
-                TopicPartition current = new TopicPartition(topic, partition);
+                    && log.getDescription().topics().containsKey(InputNames.getTopic(topic))) {
+                TopicPartition current = InputNames.parseName(topic, partition);
                 Long offset = log.findPublishedOffsetAfterDeletion(current);
                 if (offset != null) {
                     published.put(topic, offset);
@@ -75,10 +76,14 @@ record CopySelection(
 
     /** Like {@link #acceptLoss}, for a copy that is ahead of the results. */
     boolean acceptMissingResults(TaskResults task, InputProgress disk) {
-        String topic = task.input().topic();
+
         return acceptLoss(
                 Loss.Kind.MISSING_RESULTS,
-                List.of(new InputRange(topic, partition, task.getEndOffset(), FormerPositions.getOffset(disk, topic))),
+                List.of(new InputRange(
+                        task.input().topic(),
+                        task.input().partition(),
+                        task.getEndOffset(),
+                        FormerPositions.getOffset(disk, task.getName()))),
                 "the disk's input " + DamagedLog.formatPositions(disk)
                         + " is ahead of the results, which end at offset " + task.getEndOffset()
                         + ". Use an older disk, or the log with set-aside. If neither has the task, --skip-results accepts this disk");

@@ -22,6 +22,7 @@ import dev.attest.control.RecoveryState;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
+import dev.attest.log.InputNames;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
@@ -129,7 +130,8 @@ public final class DamagedLog implements AutoCloseable {
 
     /** Returns the inputs and outputs that {@code progress} names. */
     static Set<String> listTopics(InputProgress progress) {
-        Set<String> names = new TreeSet<>(progress.positions().keySet());
+        Set<String> names = new TreeSet<>();
+        progress.positions().keySet().forEach(name -> names.add(InputNames.getTopic(name)));
         names.addAll(OutputPartitionCounts.parseCounts(progress).keySet());
         return names;
     }
@@ -150,10 +152,24 @@ public final class DamagedLog implements AutoCloseable {
         return found == null ? 0 : found.leaders().size();
     }
 
-    /** Returns the current ID of {@code topic}, which no identity record needs to name. */
+    int getTask(TopicPartition input) {
+        return input.partition() % source.getPartitionCount();
+    }
+
+    /** Returns the {@linkplain InputNames name} of {@code input} in the commits of its task. */
+    String getName(TopicPartition input) {
+        return InputNames.formatName(input, getTask(input));
+    }
+
+    /** Returns the partitions of the input {@code topic} that {@code task} reads, or will read once it runs. */
+    List<TopicPartition> listPartitions(String topic, int task) {
+        return InputNames.listPartitions(topic, task, source.getPartitionCount(), getPartitionCount(topic));
+    }
+
+    /** Returns the current ID of {@code topic}, which no identity record needs to name. It can be an {@linkplain InputNames input name}. */
     UUID getTopicId(String topic) {
         return topicIds.computeIfAbsent(
-                topic,
+                InputNames.getTopic(topic),
                 name -> Optional.ofNullable(
                                 describeTopics(List.of(name)).topics().get(name))
                         .orElseThrow(() -> new RefusalException("create topic " + name + " first"))
@@ -163,14 +179,15 @@ public final class DamagedLog implements AutoCloseable {
     /** Returns whether a rollback has removed {@code topic}. Its position is kept, but no task reads it. */
     boolean isRemoved(String topic) {
         Agreement agreement = control.getAgreement();
-        return agreement != null && agreement.hasRemovedTopic(topic);
+        return agreement != null && agreement.hasRemovedTopic(InputNames.getTopic(topic));
     }
 
     /** Returns whether {@code topic} was deleted after a rollback had removed it. */
     boolean isDeleted(String topic) {
         return isRemoved(topic)
                 && deletedTopics.computeIfAbsent(
-                        topic, name -> describeTopics(List.of(name)).topics().isEmpty());
+                        InputNames.getTopic(topic),
+                        name -> describeTopics(List.of(name)).topics().isEmpty());
     }
 
     /** Returns the inputs for which the task once committed a position after that of {@code progress}, as far as the consumer group knows. */
@@ -180,12 +197,12 @@ public final class DamagedLog implements AutoCloseable {
         }
         SortedMap<String, Long> later = new TreeMap<>();
         publishedOffsets.forEach((input, offset) -> {
-            InputPosition position = progress.positions().get(input.topic());
+            InputPosition position = progress.positions().get(getName(input));
             boolean isLater = position == null
                     ? offset > 0 && topics.listAll().contains(input.topic())
                     : offset > FormerPositions.getOriginalOffset(position);
-            if (input.partition() == partition && isLater) {
-                later.put(input.topic(), offset);
+            if (getTask(input) == partition && isLater) {
+                later.put(getName(input), offset);
             }
         });
         return later;
@@ -194,8 +211,8 @@ public final class DamagedLog implements AutoCloseable {
     /** Returns the consumer group's offset in {@code input} if Kafka has deleted records before it, or else null. */
     @Nullable
     Long findPublishedOffsetAfterDeletion(TopicPartition input) {
-        Long offset = findLaterPublishedOffsets(input.partition(), InputProgress.INITIAL)
-                .get(input.topic());
+        Long offset =
+                findLaterPublishedOffsets(getTask(input), InputProgress.INITIAL).get(getName(input));
         return offset != null && InputProbe.getOffsets(this, input).start() > 0 ? offset : null;
     }
 

@@ -4,8 +4,10 @@ import dev.attest.audit.Tear;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.HaltCause;
+import dev.attest.control.InputGrowth;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +20,11 @@ public final class Diagnosis {
 
     /** Returns whether anything is halted. */
     public static boolean printFindings(DamagedLog log) {
-        List<String> changes = Repin.listLogChanges(log);
+        List<String> changes = new ArrayList<>(Repin.listLogChanges(log));
+        if (changes.isEmpty()) {
+            Repin.listGrowthObjections(log)
+                    .forEach(objection -> changes.add(objection + ". " + InputGrowth.ACCEPTANCE_ADVICE));
+        }
         changes.forEach(change -> log.printLine("Every task: " + change));
 
         List<Integer> halted = log.selectHalted(List.of());

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.log.InputNames;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -44,8 +45,11 @@ final class FormerPositions {
             Predicate<String> isExempt) {
         SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
         SortedMap<String, UUID> currentIds = new TreeMap<>(progress.topicIds());
-        currentIds.keySet().retainAll(positions.keySet());
-        progress.positions().forEach((topic, position) -> {
+        currentIds
+                .keySet()
+                .retainAll(positions.keySet().stream().map(InputNames::getTopic).toList());
+        progress.positions().forEach((name, position) -> {
+            String topic = InputNames.getTopic(name);
             // The position keeps its topic ID, by which a worker decides on it if the input is added again.
             if (isExempt.test(topic)) {
                 return;
@@ -57,7 +61,7 @@ final class FormerPositions {
                 long mark = getOriginalOffset(position) == 0 || (id != null && isSameCluster)
                         ? FORMER_BIT
                         : FORMER_BIT | UNDECIDED_BIT;
-                positions.put(topic, new InputPosition(position.offset() | mark, NO_EPOCH));
+                positions.put(name, new InputPosition(position.offset() | mark, NO_EPOCH));
             }
         });
         return progress.withPositions(positions).withTopicIds(currentIds);

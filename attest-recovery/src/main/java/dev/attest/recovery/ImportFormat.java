@@ -1,7 +1,6 @@
 package dev.attest.recovery;
 
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * import.
  *
  * @param handoverTest whether a value advances the handover of the main input
- * @param takeoverParser gives the end offset of that handover if a value makes it final
+ * @param takeoverParser gives, by input partition, the end offset of each handover that a value of a task makes final
  * @param rowsTest whether a value changes the state
  * @param totalsTest whether a value changes what later results report
  * @param idReader passes each key and ID that a value marks as seen to the consumer
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ImportFormat(
         Predicate<byte[]> handoverTest,
-        Function<byte[], OptionalLong> takeoverParser,
+        BiFunction<byte[], Integer, Map<Integer, Long>> takeoverParser,
         Predicate<byte[]> rowsTest,
         Predicate<byte[]> totalsTest,
         BiConsumer<byte[], BiConsumer<byte[], byte[]>> idReader,

@@ -9,7 +9,6 @@ import dev.attest.store.InputProgress;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * Replaces an input position. The offsets in an input's attributes belong to the same topic ID and history as its
@@ -19,42 +18,43 @@ final class InputMoves {
     private InputMoves() {}
 
     /**
-     * Returns {@code progress} with {@code input} at {@code target}.
+     * Returns {@code progress} with the input partition {@code name} of {@code task} at {@code target}.
      *
      * @param keepsOffsets whether the current topic has the offsets of the former one
      * @throws IllegalStateException if an unfinished handover has offsets of a former topic
      */
     static InputProgress movePosition(
             InputProgress progress,
-            TopicPartition input,
+            String name,
+            int task,
             InputPosition target,
             boolean keepsOffsets,
             ResultPolicy policy) {
-        String topic = input.topic();
-        InputPosition position = Objects.requireNonNull(progress.positions().get(topic));
+
+        InputPosition position = Objects.requireNonNull(progress.positions().get(name));
         long offset = FormerPositions.getOriginalOffset(position);
         SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
-        positions.put(topic, target);
+        positions.put(name, target);
         InputProgress moved = progress.withPositions(positions);
-        HandoverState handover = getHandover(progress, topic);
+        HandoverState handover = getHandover(progress, name);
         if (FormerPositions.isFormer(position) && !keepsOffsets) {
-            ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, topic);
+            ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, name);
             boolean isVerified = expectation == null || expectation.describeDifference() == null;
             if (!policy.mayRepeat() && (!handover.isFinal() || offset < handover.endOffset() || !isVerified)) {
-                throw new RefusalException("task " + input.partition() + " has not finished replaying the former topic "
-                        + topic + ": it is at offset " + offset + ", and results exist up to offset "
+                throw new RefusalException("task " + task + " has not finished replaying the former topic "
+                        + name + ": it is at offset " + offset + ", and results exist up to offset "
                         + handover.endOffset()
                         + " or beyond. Run 'move-input --keep-offsets' if the offsets are unchanged. Otherwise reset the"
                         + " application and repeat the cut-over, or pass --repeat-results");
             }
-            moved = ReplayExpectation.replaceAttribute(moved, topic, null);
-            return InputGaps.limitGaps(HandoverState.NONE.replaceAttribute(moved, topic), topic, 0);
+            moved = ReplayExpectation.replaceAttribute(moved, name, null);
+            return InputGaps.limitGaps(HandoverState.NONE.replaceAttribute(moved, name), name, 0);
         }
         if (target.offset() >= offset) {
             return moved;
         }
         return InputGaps.limitGaps(
-                handover.limitOffsets(target.offset()).replaceAttribute(moved, topic), topic, target.offset());
+                handover.limitOffsets(target.offset()).replaceAttribute(moved, name), name, target.offset());
     }
 
     /** Returns the handover of {@code topic}, in the offsets that its position had before any mark. */

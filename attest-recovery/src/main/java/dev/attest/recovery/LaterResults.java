@@ -7,6 +7,7 @@ import dev.attest.execution.HandoverState;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
+import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
@@ -64,7 +65,7 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
                 .flatMap(topic -> IntStream.range(0, log.getPartitionCount(topic))
                         .mapToObj(partition -> new TopicPartition(topic, partition)))
                 .flatMap(output -> findLastResult(output).stream())
-                .anyMatch(last -> last.task() < progressByTask.size() && isLaterResult(last.task(), last.summary()));
+                .anyMatch(this::isLaterResult);
     }
 
     /**
@@ -84,33 +85,31 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
 
     private boolean mayEndAfterState(TopicPartition output, InputProgress progress) {
         int task = output.partition();
-        Optional<TaskResult> last = findLastResult(output);
+        Optional<RecordSummary> last = findLastResult(output);
         return streamInputs(task)
-                .anyMatch(input -> last.map(result -> result.task() != task
-                                || result.summary().inputOffset() >= FormerPositions.getOffset(progress, input.topic()))
+                .anyMatch(input -> last.map(result -> result.inputPartition() % progressByTask.size() != task
+                                || (result.inputPartition() == input.partition()
+                                        && result.inputOffset()
+                                                >= FormerPositions.getOffset(progress, log.getName(input))))
                         .orElseGet(() -> InputProbe.getOffsets(log, output).start() > 0
                                 && SummaryReader.hasRecords(
                                         log,
                                         input,
-                                        FormerPositions.getOffset(progress, input.topic()),
+                                        FormerPositions.getOffset(progress, log.getName(input)),
                                         log.fetchStableOffset(input))));
     }
 
-    private record TaskResult(int task, RecordSummary summary) {}
-
-    private Optional<TaskResult> parseResult(ConsumerRecord<byte[], byte[]> record) {
-        int task = TaskResults.parseInputPartition(format, record);
-        return Optional.ofNullable(TaskResults.parseResult(format, record, task))
-                .map(summary -> new TaskResult(task, summary));
+    private Optional<RecordSummary> parseResult(ConsumerRecord<byte[], byte[]> record) {
+        return Optional.ofNullable(TaskResults.parseResult(format, record));
     }
 
-    private Optional<TaskResult> findLastStableResult(TopicPartition output, long stableOffset) {
-        AtomicReference<@Nullable TaskResult> last = new AtomicReference<>();
+    private Optional<RecordSummary> findLastStableResult(TopicPartition output, long stableOffset) {
+        AtomicReference<@Nullable RecordSummary> last = new AtomicReference<>();
         // The reader ends at the first page with a result, which it parses in ascending order.
         var unused = new SummaryReader(log, output, record -> {
-                    Optional<TaskResult> result = parseResult(record);
+                    Optional<RecordSummary> result = parseResult(record);
                     result.ifPresent(last::set);
-                    return result.map(TaskResult::summary).orElse(null);
+                    return result.orElse(null);
                 })
                 .openTail(stableOffset)
                 .findRecord(0);
@@ -118,17 +117,17 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
     }
 
     /** Returns the last committed result from {@code stableOffset} on, where a {@code read_committed} reader would block. */
-    private Optional<TaskResult> findLastUnstableResult(TopicPartition output, long stableOffset) {
+    private Optional<RecordSummary> findLastUnstableResult(TopicPartition output, long stableOffset) {
         OffsetRange range = InputProbe.getOffsets(log, output);
-        Map<Long, TaskResult> pendingByProducerId = new HashMap<>();
-        TaskResult last = null;
+        Map<Long, RecordSummary> pendingByProducerId = new HashMap<>();
+        RecordSummary last = null;
         for (long offset = Math.max(stableOffset, range.start()), endOffset = range.end(); offset < endOffset; ) {
             BatchPage page = log.waitForResult(
                     "offset " + offset + " of " + output,
                     log.getSource().getLog().readBatches(output, offset));
             for (BatchHeader batch : page.batches()) {
                 if (batch.isMarker()) {
-                    TaskResult decided = pendingByProducerId.remove(batch.producerId());
+                    RecordSummary decided = pendingByProducerId.remove(batch.producerId());
                     if (decided != null && batch.kind() == BatchHeader.Kind.COMMIT) {
                         last = decided;
                     }
@@ -145,7 +144,7 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
         return Optional.ofNullable(last);
     }
 
-    private Optional<TaskResult> findLastResult(TopicPartition output) {
+    private Optional<RecordSummary> findLastResult(TopicPartition output) {
         long stableOffset = log.fetchStableOffset(output);
         return findLastUnstableResult(output, stableOffset).or(() -> findLastStableResult(output, stableOffset));
     }
@@ -154,22 +153,26 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
     private Stream<TopicPartition> streamInputs(int task) {
         String importTopic = format.auxiliaryInput().resolveName(log.getTopics().applicationId());
         return progressByTask.get(task).positions().keySet().stream()
-                .filter(topic -> !topic.equals(importTopic) && task < log.getPartitionCount(topic))
-                .map(topic -> new TopicPartition(topic, task));
+                .filter(topic ->
+                        !topic.equals(importTopic) && !InputNames.isAdded(topic) && task < log.getPartitionCount(topic))
+                .flatMap(topic -> log.listPartitions(topic, task).stream());
     }
 
-    private boolean isLaterResult(int task, RecordSummary result) {
+    private boolean isLaterResult(RecordSummary result) {
+        int task = result.inputPartition() % progressByTask.size();
         InputProgress progress = progressByTask.get(task);
         return !FormerResults.fromProgress(progress).isLastResult(result)
-                && streamInputs(task).anyMatch(input -> isResultOfUnreadRecord(result, input, progress));
+                && streamInputs(task)
+                        .anyMatch(input -> input.partition() == result.inputPartition()
+                                && isResultOfUnreadRecord(result, input, progress));
     }
 
     /** The results before a final handover are the other system's. */
     private boolean isResultOfUnreadRecord(RecordSummary result, TopicPartition input, InputProgress progress) {
-        HandoverState handover = InputMoves.getHandover(progress, input.topic());
+        HandoverState handover = InputMoves.getHandover(progress, log.getName(input));
         long offset = result.inputOffset();
         return handover.isFinal()
-                && offset >= Math.max(handover.endOffset(), FormerPositions.getOffset(progress, input.topic()))
+                && offset >= Math.max(handover.endOffset(), FormerPositions.getOffset(progress, log.getName(input)))
                 && offset < log.fetchStableOffset(input)
                 && new SummaryReader(log, input, record -> TaskResults.parseInput(format, record))
                         .readRecords(offset, offset + 1, 1).stream()

@@ -8,6 +8,7 @@ import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.ControlView;
 import dev.attest.control.HaltCause;
 import dev.attest.execution.TableFreshness;
+import dev.attest.log.InputNames;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
@@ -79,17 +80,19 @@ public final class LogAudit implements AutoCloseable {
                 CommitSupplements.completeProgress(last.progress(), last, partition, control),
                 description,
                 topic -> agreement != null && agreement.isInputAddedAfter(topic, last));
-        progress.positions().forEach((topic, position) -> {
+        progress.positions().forEach((name, position) -> {
+            TopicPartition input = InputNames.parseName(name, partition);
+            String topic = input.topic();
             // An input that a rollback has removed keeps its position, but no identity record names it.
             LogDescription.Topic described = description.topics().get(topic);
             if (position.offset() >= 0 && described != null) {
-                TopicPartition input = new TopicPartition(topic, partition);
+
                 InputProbe.checkPosition(inputReader, input, position, source.getScheduling());
                 // A table that was added again can be read from its start.
                 if ((agreement == null || !agreement.isInputAddedAfter(topic, last))
                         && TableFreshness.refusesGaps(
                                 progress,
-                                topic,
+                                name,
                                 described,
                                 source.getScheduling().getEpochMs())) {
                     InputProbe.checkTableGaps(inputReader, input, position, source.getScheduling());

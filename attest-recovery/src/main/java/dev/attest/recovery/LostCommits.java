@@ -90,7 +90,12 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 format == null || last == null
                         ? null
                         : createInputs(
-                                format, source.getApplicationId(), last.header().progress(), control, description));
+                                format,
+                                source.getApplicationId(),
+                                source.openChangelog(partition).partition(),
+                                last.header().progress(),
+                                control,
+                                description));
         reader.waitWhileAdvancing(scheduling, () -> reader.poll(scope));
 
         for (var topic : description.topics().entrySet()) {
@@ -125,6 +130,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     private static NamedResultSearch.Inputs createInputs(
             ResultFormat format,
             String applicationId,
+            TopicPartition changelog,
             InputProgress progress,
             ControlView control,
             LogDescription description) {
@@ -142,6 +148,8 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                         /* startOffsets= */ null),
                 topics,
                 List.of(format.auxiliaryInput().resolveName(applicationId)),
+                changelog,
+                description,
                 progress,
                 /* hasHeldInput= */ false);
     }

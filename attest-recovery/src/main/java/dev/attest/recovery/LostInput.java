@@ -3,6 +3,7 @@ package dev.attest.recovery;
 import dev.attest.control.Definition;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState.StateSource;
+import dev.attest.log.InputNames;
 import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
@@ -17,7 +18,7 @@ final class LostInput {
     /** Adds the loss of such input that the copy at {@code disk} has, and the log's state at {@code last} lacks. */
     static void checkCopy(DamagedLog log, int task, InputProgress disk, CommitHeader last) {
         disk.positions().forEach((topic, position) -> {
-            TopicPartition input = new TopicPartition(topic, task);
+            TopicPartition input = InputNames.parseName(topic, task);
             if (isExternalInput(log, input, disk) && !FormerPositions.isFormer(position)) {
                 InputPosition unread = InputProbe.findFirstUnread(log, input, position);
                 addLoss(log, input, last, unread == null ? 0 : unread.offset(), position.offset());
@@ -28,7 +29,7 @@ final class LostInput {
     /** Like {@link #checkCopy}, for the consumer group's offsets. They have no leader epoch, so they show only a shorter input. */
     static void checkPublishedOffsets(DamagedLog log, int task, CommitHeader last) {
         log.findLaterPublishedOffsets(task, last.progress()).forEach((topic, offset) -> {
-            TopicPartition input = new TopicPartition(topic, task);
+            TopicPartition input = InputNames.parseName(topic, task);
             if (isExternalInput(log, input, last.progress())) {
                 addLoss(log, input, last, InputProbe.getOffsets(log, input).end(), offset);
             }
@@ -39,7 +40,7 @@ final class LostInput {
     private static boolean isExternalInput(DamagedLog log, TopicPartition input, InputProgress progress) {
         var topic = log.getDescription().topics().get(input.topic());
         var agreement = log.getControl().getAgreement();
-        LostImports imports = LostImports.forTask(log, input.partition());
+        LostImports imports = LostImports.forTask(log, log.getTask(input));
         return topic != null
                 && topic.id().equals(progress.topicIds().get(input.topic()))
                 && (imports == null || !imports.partition().equals(input))
@@ -50,16 +51,16 @@ final class LostInput {
     private static void addLoss(
             DamagedLog log, TopicPartition input, CommitHeader last, long startOffset, long endOffset) {
         // An operator's commit can have moved the position back, while the state has kept that input.
-        StateSource source = log.findStateSource(input.partition());
+        StateSource source = log.findStateSource(log.getTask(input));
         long stateOffset = Math.max(
-                FormerPositions.getOffset(last.progress(), input.topic()),
-                source == null ? 0 : source.offsets().getOrDefault(input.topic(), 0L));
+                FormerPositions.getOffset(last.progress(), log.getName(input)),
+                source == null ? 0 : source.offsets().getOrDefault(log.getName(input), 0L));
         long firstOffset = Math.max(startOffset, stateOffset);
         if (firstOffset < endOffset) {
             log.addImpliedLoss(
                     new Loss(
                             Loss.Kind.INCOMPLETE_STATE,
-                            input.partition(),
+                            log.getTask(input),
                             List.of(new InputRange(input.topic(), input.partition(), firstOffset, endOffset)),
                             "lost commits had processed the records that had those offsets, and the input has lost them too. Send them again"));
         }

@@ -1,8 +1,11 @@
 package dev.attest.recovery;
 
+import dev.attest.control.Agreement;
 import dev.attest.control.HaltCause;
+import dev.attest.execution.AddedPartitions;
 import dev.attest.execution.TableFreshness;
 import dev.attest.log.InputGaps;
+import dev.attest.log.InputNames;
 import dev.attest.plan.Loss;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.StageOffsets;
@@ -13,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +61,7 @@ public final class MoveInput {
                 if (log.isRemoved(topic) && !FormerPositions.isFormer(position)) {
                     return;
                 }
-                TopicPartition input = new TopicPartition(topic, partition);
+                TopicPartition input = InputNames.parseName(topic, partition);
                 InputPosition target = findTarget(log, input, position, requested.get(topic), keepsOffsets);
                 if (target != null) {
                     plan.moveInput(topic, target, keepsOffsets && FormerPositions.isUndecided(position));
@@ -75,9 +80,11 @@ public final class MoveInput {
                     unknown.add(input + " (last at " + FormerPositions.formatOffset(position) + ")");
                 }
             });
-            if (log.findCause(partition) instanceof HaltCause.InputGap gap
-                    && plan.getProgress().positions().containsKey(gap.topic())) {
-                acceptGaps(log, new TopicPartition(gap.topic(), partition), gap.kind(), plan, policy);
+            if (log.findCause(partition) instanceof HaltCause.InputGap gap) {
+                // The halt names only the topic.
+                InputNames.listPartitions(gap.topic(), partition, plan.getProgress()).stream()
+                        .filter(input -> plan.getProgress().positions().containsKey(log.getName(input)))
+                        .forEach(input -> acceptGaps(log, input, gap.kind(), plan, policy));
             }
             plan.commitPlan();
         }
@@ -104,9 +111,12 @@ public final class MoveInput {
         LostImports imports = LostImports.forTask(log, partition);
         return last != null
                 && (log.findCause(partition) instanceof HaltCause.InputGap
-                        || FormerPositions.getProgress(log, partition, last).positions().entrySet().stream()
+                        || addUnreadPartitions(log, partition, FormerPositions.getProgress(log, partition, last))
+                                .positions()
+                                .entrySet()
+                                .stream()
                                 .anyMatch(entry -> {
-                                    TopicPartition input = new TopicPartition(entry.getKey(), partition);
+                                    TopicPartition input = InputNames.parseName(entry.getKey(), partition);
                                     InputPosition position = entry.getValue();
                                     if (FormerPositions.isFormer(position)
                                             || position.offset() < 0
@@ -123,26 +133,52 @@ public final class MoveInput {
                                 }));
     }
 
+    /**
+     * Returns {@code progress} with offset 0 for each added partition that has lost records before {@code task} had a position in it.
+     * Its owner starts there, and halts.
+     */
+    static InputProgress addUnreadPartitions(DamagedLog log, int task, InputProgress progress) {
+        SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
+        Agreement agreement = log.getControl().getAgreement();
+        progress.positions().forEach((topic, position) -> {
+            if (agreement != null
+                    && agreement.getDefinition().isOnlyInput(topic)
+                    && !FormerPositions.isFormer(position)) {
+                for (TopicPartition input : log.listPartitions(topic, task)) {
+                    if (AddedPartitions.startsAtZero(progress, log.getName(input))
+                            && InputProbe.getOffsets(log, input).start() > 0) {
+                        positions.put(log.getName(input), new InputPosition(0, -1));
+                    }
+                }
+            }
+        });
+        return progress.withPositions(positions);
+    }
+
     /** Compaction has removed versions of the rows of {@code table} that another input's unprocessed records can need. */
     private static void checkNoBacklog(
             DamagedLog log, InputProgress progress, TopicPartition table, ResultPolicy policy) {
         var definition = Objects.requireNonNull(log.getControl().getAgreement(), "the control topic has no definition")
                 .getDefinition();
-        definition.topics().keySet().stream().filter(definition::isInput).forEach(topic -> {
-            TopicPartition input = new TopicPartition(topic, table.partition());
-            long offset = Math.max(0, StageOffsets.getProcessedOffset(progress, topic));
-            // A table's processor seldom reads rows. If it can, the task halts before a call that is due too early.
-            boolean isTable =
-                    input.equals(table) || progress.attributes().containsKey(TableFreshness.ATTRIBUTE_PREFIX + topic);
-            if (!isTable && InputProbe.getOffsets(log, input).end() > offset) {
-                log.addLoss(
-                        Loss.Kind.INCOMPLETE_STATE,
-                        table.partition(),
-                        policy.maySkip(),
-                        "the unprocessed records of " + input + " can need rows of " + table
-                                + " that compaction has removed. Pass --skip-results to process them without those rows");
-            }
-        });
+        definition.topics().keySet().stream()
+                .filter(definition::isInput)
+                .flatMap(topic -> log.listPartitions(topic, log.getTask(table)).stream())
+                .forEach(input -> {
+                    String topic = log.getName(input);
+                    long offset = Math.max(0, StageOffsets.getProcessedOffset(progress, topic));
+                    // A table's processor seldom reads rows. If it can, the task halts before a call that is due too
+                    // early.
+                    boolean isTable = input.equals(table)
+                            || progress.attributes().containsKey(TableFreshness.ATTRIBUTE_PREFIX + topic);
+                    if (!isTable && InputProbe.getOffsets(log, input).end() > offset) {
+                        log.addLoss(
+                                Loss.Kind.INCOMPLETE_STATE,
+                                log.getTask(table),
+                                policy.maySkip(),
+                                "the unprocessed records of " + input + " can need rows of " + table
+                                        + " that compaction has removed. Pass --skip-results to process them without those rows");
+                    }
+                });
     }
 
     /** Permits the gaps up to the end of {@code input}, so that the records between them get results. */
@@ -152,7 +188,7 @@ public final class MoveInput {
             HaltCause.InputGap.Kind kind,
             PositionPlan plan,
             ResultPolicy policy) {
-        int task = input.partition();
+        int task = log.getTask(input);
         switch (kind) {
             case CUSTOM_TABLE ->
                 log.addLoss(
@@ -174,12 +210,12 @@ public final class MoveInput {
                         task,
                         List.of(),
                         "compaction has removed unread records of " + input + " from offset "
-                                + FormerPositions.getOffset(plan.getProgress(), input.topic()) + " on"));
+                                + FormerPositions.getOffset(plan.getProgress(), log.getName(input)) + " on"));
         }
         if (kind == HaltCause.InputGap.Kind.MATERIALIZED_TABLE || kind == HaltCause.InputGap.Kind.INCOMPLETE_TABLE) {
-            plan.setIncompleteTableAccepted(input.topic(), policy.maySkip());
+            plan.setIncompleteTableAccepted(log.getName(input), policy.maySkip());
         }
-        plan.acceptGaps(input.topic(), InputProbe.getOffsets(log, input).end());
+        plan.acceptGaps(log.getName(input), InputProbe.getOffsets(log, input).end());
     }
 
     private static @Nullable InputPosition findTarget(

@@ -8,12 +8,14 @@ import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.TableLoad;
 import dev.attest.log.InputGaps;
+import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -45,13 +47,36 @@ final class PositionPlan {
         this.partition = partition;
         this.last = last;
         this.policy = policy;
-        progress = FormerPositions.getProgress(log, partition, last);
+        progress = MoveInput.addUnreadPartitions(log, partition, FormerPositions.getProgress(log, partition, last));
+        removeDeletedPartitions();
         hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
                 || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                 || LostCommits.mayHaveLostCommits(log, partition)
                 || mayHaveUnauditedLoss();
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
         wasMoved = log.hasNote(partition, HaltNote.MOVED);
+    }
+
+    /** A recreated input can have fewer partitions. */
+    private void removeDeletedPartitions() {
+        for (var entry : List.copyOf(progress.positions().entrySet())) {
+            TopicPartition input = InputNames.parseName(entry.getKey(), partition);
+            if (input.partition() != partition
+                    && FormerPositions.isFormer(entry.getValue())
+                    && input.partition() >= log.getPartitionCount(input.topic())) {
+                log.addImpliedLoss(new Loss(
+                        Loss.Kind.MISSING_RESULTS,
+                        partition,
+                        List.of(),
+                        input + " no longer exists, so any of its records from offset "
+                                + FormerPositions.getOriginalOffset(entry.getValue()) + " on are lost"));
+                progress = InputMoves.movePosition(
+                        progress, entry.getKey(), partition, new InputPosition(0, -1), false, policy);
+                SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
+                positions.remove(entry.getKey());
+                progress = progress.withPositions(positions);
+            }
+        }
     }
 
     /** A broken chain lacks commits, so no audit can show that an election in an output has kept their results. */
@@ -83,7 +108,7 @@ final class PositionPlan {
         if (target.equals(position)) {
             return;
         }
-        TopicPartition input = new TopicPartition(topic, partition);
+        TopicPartition input = InputNames.parseName(topic, partition);
         boolean isFormer = FormerPositions.isFormer(position);
         if (FormerPositions.isUndecided(position)) {
             checkImportOffset(input, target.offset(), keepsOffsets);
@@ -100,11 +125,15 @@ final class PositionPlan {
             requireRetainedStart(input, position);
         }
         boolean needsAlignment = isUncertain || (!isFormer && hasLostResults(input, position, target));
-        TaskResults task = isFormer || needsAlignment ? findResults() : null;
-        if (task != null && !task.input().equals(input)) {
-            task = null;
-        } else {
-            isMoved = true;
+        List<TaskResults> partitions = isFormer || needsAlignment ? listResults() : List.of();
+        TaskResults task = partitions.stream()
+                .filter(results -> results.input().equals(input))
+                .findFirst()
+                .orElse(null);
+        isMoved |= task != null || partitions.isEmpty();
+        if (task != null && isFormer && !keepsOffsets && hasSeveralPartitions(input.topic())) {
+            moveMergedPartition(task, position, target);
+            return;
         }
         if (task != null && isFormer && !keepsOffsets) {
             checkEmptyOutput(task, target.offset(), FormerPositions.getOriginalOffset(position) > 0);
@@ -124,7 +153,7 @@ final class PositionPlan {
                     "the offsets of " + topic + " have changed: offset " + (task.getEndOffset() - 1)
                             + " does not hold the record of the last result. Give the first record without a result with --offset."
                             + " If that result is another application's, and the task's own end at its position, pass --results-match");
-            alignOffsets(task);
+            alignOffsets(partitions);
         }
         long offset = FormerPositions.getOffset(progress, topic);
         if ((task != null && rewind != null)
@@ -139,7 +168,25 @@ final class PositionPlan {
         if (!isFormer) {
             requireFirstUnread(input, target.offset());
         }
-        progress = InputMoves.movePosition(progress, input, target, keepsOffsets, policy);
+        progress = InputMoves.movePosition(progress, topic, partition, target, keepsOffsets, policy);
+    }
+
+    private boolean hasSeveralPartitions(String topic) {
+        return log.listPartitions(topic, partition).size() > 1
+                || InputNames.listPartitions(topic, partition, last.progress()).size() > 1;
+    }
+
+    /** The results are compared with another topic only for a task that has one partition of it. */
+    private void moveMergedPartition(TaskResults task, InputPosition position, InputPosition target) {
+        if (isUncertain || FormerPositions.isUndecided(position)) {
+            addUnverifiedResults(
+                    policy.mayRepeat() || policy.maySkip(),
+                    "it reads several partitions of " + task.input().topic()
+                            + ", so its results cannot be compared with a topic of another ID."
+                            + " Compare them, and pass --results-match if they end at its positions. Otherwise pass --repeat-results or --skip-results");
+        }
+        progress = InputMoves.movePosition(progress, task.getName(), partition, target, false, policy);
+        progress = ResultsStart.recordEnd(log, progress, task.output());
     }
 
     /** Offset 0 is marked as former even if the topic ID is only unknown, so the log start can have passed unread records. */
@@ -184,8 +231,9 @@ final class PositionPlan {
 
     /** Returns whether {@code input} has lost its records from {@code target} on, and the output the results of earlier ones. */
     private boolean hasLostResults(TopicPartition input, InputPosition position, InputPosition target) {
-        TaskResults task = target.offset() < position.offset() ? findResults() : null;
-        return task != null && task.input().equals(input) && task.lacksResults(log, progress);
+        return target.offset() < position.offset()
+                && listResults().stream()
+                        .anyMatch(task -> task.input().equals(input) && task.lacksResults(log, progress));
     }
 
     void acceptGaps(String topic, long endOffset) {
@@ -209,9 +257,8 @@ final class PositionPlan {
 
     /** Compares the results with the state, unless a move has done so. */
     void alignResults() {
-        TaskResults task = isUncertain && !wasMoved && !isMoved ? findResults() : null;
-        if (task != null) {
-            alignOffsets(task);
+        if (isUncertain && !wasMoved && !isMoved) {
+            alignOffsets(listResults());
         }
     }
 
@@ -223,7 +270,7 @@ final class PositionPlan {
         }
         // The results can name the offsets of a former topic, so a repeated command must not compare them.
         isMoved |= !isUncertain;
-        TopicPartition input = new TopicPartition(topic, partition);
+        TopicPartition input = InputNames.parseName(topic, partition);
         rewind = policy.mayRepeat() ? null : Rewind.findReplayStart(log, input, progress);
         if (rewind != null) {
             progress = rewind.getProgress();
@@ -241,7 +288,9 @@ final class PositionPlan {
                                 ? ""
                                 : ", and Kafka no longer has the records to repeat it. Reseed from a newer disk, or pass"
                                         + " --repeat-results to accept the replayed state"));
-        progress = ReplayExpectation.replaceAttribute(progress, topic, null);
+        for (TopicPartition other : InputNames.listPartitions(input.topic(), partition, progress)) {
+            progress = ReplayExpectation.replaceAttribute(progress, log.getName(other), null);
+        }
     }
 
     /**
@@ -265,7 +314,7 @@ final class PositionPlan {
         InputPosition position = imports.findLostPosition(progress, true);
         InputPosition unread = position == null ? null : InputProbe.findFirstUnread(log, imports.partition(), position);
         if (unread != null) {
-            progress = InputMoves.movePosition(progress, imports.partition(), unread, false, policy);
+            progress = InputMoves.movePosition(progress, imports.partition().topic(), partition, unread, false, policy);
         }
     }
 
@@ -276,16 +325,16 @@ final class PositionPlan {
         }
     }
 
-    private @Nullable TaskResults findResults() {
-        TaskResults task = TaskResults.findResults(log, partition, progress);
-        if (task == null && hasDiverged && !wasMoved) {
+    private List<TaskResults> listResults() {
+        List<TaskResults> partitions = TaskResults.listResults(log, partition, progress);
+        if (partitions.isEmpty() && hasDiverged && !wasMoved) {
             addUnverifiedResults(
                     policy.hasPositionStatement(),
                     "its results can end at another position than its state, " + DamagedLog.formatPositions(progress)
                             + ", and the output does not tell. Compare them, and pass --results-match if they agree. Otherwise pass"
                             + " --repeat-results or --skip-results");
         }
-        return task;
+        return partitions;
     }
 
     private void checkImportOffset(TopicPartition input, long offset, boolean keepsOffsets) {
@@ -309,18 +358,18 @@ final class PositionPlan {
 
     private void requireFirstUnread(TopicPartition input, long offset) {
         InputPosition unread = InputProbe.findFirstUnread(
-                log, input, Objects.requireNonNull(progress.positions().get(input.topic())));
+                log, input, Objects.requireNonNull(progress.positions().get(log.getName(input))));
         if (unread == null) {
             return;
         }
-        long position = FormerPositions.getOffset(progress, input.topic());
+        long position = FormerPositions.getOffset(progress, log.getName(input));
         if (unread.offset() > position) {
             log.addImpliedLoss(new Loss(
                     Loss.Kind.MISSING_RESULTS,
                     partition,
                     List.of(new InputRange(input.topic(), input.partition(), position, unread.offset())),
                     "Kafka has deleted that input before the task read it"));
-            int epoch = Objects.requireNonNull(progress.positions().get(input.topic()))
+            int epoch = Objects.requireNonNull(progress.positions().get(log.getName(input)))
                     .leaderEpoch();
             if (epoch >= 0
                     && log.waitForResult(
@@ -337,8 +386,8 @@ final class PositionPlan {
                                 + position));
             }
         }
-        String finding =
-                "its first unread record in " + input.topic() + " is at offset " + unread.offset() + ", not " + offset;
+        String finding = "its first unread record in " + log.getName(input) + " is at offset " + unread.offset()
+                + ", not " + offset;
         if (SummaryReader.hasRecords(log, input, offset, unread.offset())) {
             addLoss(
                     Loss.Kind.REPEATED_RESULTS,
@@ -358,12 +407,37 @@ final class PositionPlan {
         }
     }
 
-    /** Handles an input that has the offsets which the state and the results name. */
-    private void alignOffsets(TaskResults task) {
-        String topic = task.input().topic();
-        if (!mayHaveResults(topic)) {
+    /** Handles an input whose {@code partitions} have the offsets which the state and the results name. */
+    private void alignOffsets(List<TaskResults> partitions) {
+        boolean wasRewound = rewind != null;
+        if (partitions.isEmpty() || !mayHaveResults(partitions.get(0).input().topic())) {
             return;
         }
+        // A rewind for one partition takes the others back too, so the replays follow all checks.
+        List<TaskResults> comparable = partitions.stream()
+                .filter(task -> checkResults(task, partitions, wasRewound))
+                .toList();
+        List<TaskResults> behind = comparable.stream()
+                .filter(task -> getFirstReplayedOffset(task) < getResultsEnd(task))
+                .toList();
+        // The results of one partition depend on the records of the others, so all are replayed or none.
+        boolean canReplay =
+                comparable.size() == partitions.size() && behind.stream().allMatch(this::canReplay);
+        for (TaskResults task : behind) {
+            long offset = findReplayStart(task);
+            planReplay(task, offset, canReplay ? new OffsetRange(offset, getResultsEnd(task)) : null);
+        }
+        progress = ReplayPlanner.orderPartitions(progress, partitions);
+    }
+
+    private long getResultsEnd(TaskResults task) {
+        return Math.max(InputMoves.getHandover(progress, task.getName()).endOffset(), task.getEndOffset());
+    }
+
+    /** Handles results that the state is ahead of. Returns false if the results of {@code task} are not comparable with the state. */
+    private boolean checkResults(TaskResults task, List<TaskResults> partitions, boolean wasRewound) {
+        String topic = task.getName();
+
         if (InputMoves.getHandover(progress, topic).equals(HandoverState.HELD)) {
             if (task.getEndOffset() > 0) {
                 addUnverifiedResults(
@@ -372,12 +446,12 @@ final class PositionPlan {
                                 + ". Reseed from a newer disk. Pass --results-match if only the old system has written results, or"
                                 + " --repeat-results");
             }
-            return;
+            return false;
         }
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
         if (task.hasForeignLastResult(log, progress)) {
             requirePositionStatement(task, handoverEnd);
-            return;
+            return false;
         }
         if (task.getEndOffset() > 0
                 && !policy.isMatchConfirmed()
@@ -391,13 +465,13 @@ final class PositionPlan {
                     describeHandoverGap(task, handoverEnd)
                             + ". Pass --results-match if the old system has written them, or --skip-results to continue without them");
         }
-        long resultsEnd = Math.max(handoverEnd, task.getEndOffset());
+        long resultsEnd = getResultsEnd(task);
         checkEmptyOutput(
                 task,
                 FormerPositions.getOffset(progress, topic),
                 FormerPositions.getOffset(progress, topic) > resultsEnd);
         // The audit needs the commits that are lost.
-        List<InputRange> gaps = hasDiverged && rewind == null
+        List<InputRange> gaps = hasDiverged && !wasRewound
                 ? task.findGaps(log, handoverEnd).stream()
                         .filter(gap -> !isAudited(gap))
                         .toList()
@@ -412,17 +486,23 @@ final class PositionPlan {
                     policy.maySkip());
         }
         if (task.lacksResults(log, progress)) {
-            planMissingResults(task, resultsEnd);
+            planMissingResults(task, partitions);
         } else {
             checkResultsOfDeletedInput(task, resultsEnd);
         }
-        long offset = findReplayStart(task);
-        long startOffset = Math.max(offset, handoverEnd);
-        if (startOffset < resultsEnd) {
-            var records = task.inputs().readRecords(startOffset, resultsEnd, Integer.MAX_VALUE);
-            boolean canReplay = task.canReplay(records, task.countResultsFrom(startOffset), false);
-            planReplay(task, offset, canReplay ? new OffsetRange(offset, resultsEnd) : null);
-        }
+        return true;
+    }
+
+    private long getFirstReplayedOffset(TaskResults task) {
+        return Math.max(
+                findReplayStart(task),
+                InputMoves.getHandover(progress, task.getName()).endOffset());
+    }
+
+    private boolean canReplay(TaskResults task) {
+        long startOffset = getFirstReplayedOffset(task);
+        var records = task.inputs().readRecords(startOffset, getResultsEnd(task), Integer.MAX_VALUE);
+        return task.canReplay(records, task.countResultsFrom(startOffset), false);
     }
 
     private boolean isAudited(InputRange gap) {
@@ -431,14 +511,15 @@ final class PositionPlan {
                         log.findLostResults(partition).stream()
                                 .flatMap(loss -> loss.listInputRanges(partition).stream()))
                 .anyMatch(range -> range.topic().equals(gap.topic())
+                        && range.partition() == gap.partition()
                         && range.startOffset() <= gap.startOffset()
                         && range.endOffset() >= gap.endOffset());
     }
 
     /** Returns the position, or the end of the input's lost history if the last result belongs to a later one than the state. */
     private long findReplayStart(TaskResults task) {
-        InputPosition position = progress.positions().get(task.input().topic());
-        long offset = FormerPositions.getOffset(progress, task.input().topic());
+        InputPosition position = progress.positions().get(task.getName());
+        long offset = FormerPositions.getOffset(progress, task.getName());
         InputPosition unread = position == null || offset == 0 || FormerPositions.isFormer(position)
                 ? null
                 : InputProbe.findFirstUnread(log, task.input(), position);
@@ -463,7 +544,7 @@ final class PositionPlan {
         String output = task.output().topic();
         if (hasDiverged
                 && !policy.isMatchConfirmed()
-                && task.results().findRecord(0) == null
+                && task.taskResults().findRecord(0) == null
                 && (hadResults
                         || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                         || !log.getTopicId(output)
@@ -481,7 +562,7 @@ final class PositionPlan {
 
     /** Without the input, nothing tells its lost records from transaction markers, and the changelog can have lost the history for an audit. */
     private void checkResultsOfDeletedInput(TaskResults task, long resultsEnd) {
-        InputPosition position = progress.positions().get(task.input().topic());
+        InputPosition position = progress.positions().get(task.getName());
         if (hasDiverged
                 && !policy.isMatchConfirmed()
                 && position != null
@@ -500,10 +581,15 @@ final class PositionPlan {
         }
     }
 
-    /** Rewinds a state that is ahead of {@code resultsEnd}, or else adds the loss of the results in between. */
-    private void planMissingResults(TaskResults task, long resultsEnd) {
-        String topic = task.input().topic();
-        Rewind found = policy.maySkip() ? null : findRewind(task, resultsEnd);
+    /** Rewinds a state that is ahead of the results of {@code task} until it is ahead in none of {@code partitions}, or else adds their loss. */
+    private void planMissingResults(TaskResults task, List<TaskResults> partitions) {
+        String topic = task.getName();
+        long resultsEnd = getResultsEnd(task);
+        Map<String, Long> maxOffsets = new TreeMap<>();
+        partitions.stream()
+                .filter(other -> other.lacksResults(log, progress))
+                .forEach(other -> maxOffsets.put(other.getName(), getResultsEnd(other)));
+        Rewind found = policy.maySkip() ? null : Rewind.findRewind(log, task.input(), maxOffsets, progress);
         String obstacle;
         if (policy.maySkip()) {
             obstacle = "its state is ahead of its results";
@@ -529,7 +615,7 @@ final class PositionPlan {
                     obstacle + ". Pass --skip-results to continue without the missing results");
             return;
         }
-        if (task.results().findRecord(0) == null) {
+        if (task.taskResults().findRecord(0) == null) {
             addLoss(
                     Loss.Kind.REPEATED_RESULTS,
                     task.input(),
@@ -542,13 +628,15 @@ final class PositionPlan {
         }
         setPosition(topic, planRewind(task, found));
         // The earlier state can be inside a replay, which the task then repeats.
-        progress = ReplayExpectation.replaceAttribute(
-                progress, topic, ReplayExpectation.fromProgress(found.getProgress(), topic));
+        for (TaskResults other : partitions) {
+            progress = ReplayExpectation.replaceAttribute(
+                    progress, other.getName(), ReplayExpectation.fromProgress(found.getProgress(), other.getName()));
+        }
     }
 
     /** A foreign last result above the position can also be that of a lost payment, which the state lacks. */
     private void requirePositionStatement(TaskResults task, long handoverEnd) {
-        String topic = task.input().topic();
+        String topic = task.getName();
         long offset = Math.max(handoverEnd, FormerPositions.getOffset(progress, topic));
         addUnverifiedResults(
                 policy.mayRepeat() || (policy.maySkip() && task.getEndOffset() <= offset),
@@ -565,7 +653,7 @@ final class PositionPlan {
         if (!isUncertain && !recreated.provesLostCommits()) {
             return false;
         }
-        String topic = task.input().topic();
+        String topic = task.getName();
         String state = "its state ends at offset " + FormerPositions.formatOffset(position);
         String remedy = ". Reseed from a newer disk, or pass --repeat-results to continue with a state that can lack"
                 + " records with results";
@@ -607,7 +695,7 @@ final class PositionPlan {
                             + ", but the input cannot reproduce the results in between" + remedy);
             return false;
         }
-        progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
+        progress = InputMoves.movePosition(progress, task.getName(), partition, target, false, policy);
         planReplay(task, FormerPositions.getOriginalOffset(position), range);
         recordFormerResult(task.results().findRecord(resultCount), range.start());
         return true;
@@ -618,7 +706,7 @@ final class PositionPlan {
     }
 
     private void moveToOtherTopic(TaskResults task, InputPosition position, InputPosition target) {
-        String topic = task.input().topic();
+        String topic = task.getName();
         long offset = FormerPositions.getOriginalOffset(position);
         long handoverEnd = InputMoves.getHandover(progress, topic).endOffset();
         String skipRemedy = describeSkipRemedy(offset);
@@ -627,7 +715,7 @@ final class PositionPlan {
         boolean lacksFormerResults = !isNewTopic && checkFormerResults(task, skipRemedy);
         long resultsEnd = lacksFormerResults ? 0 : task.getEndOffset();
         int replayCount = isUncertain && !lacksFormerResults ? task.countResultsFrom(offset) : 0;
-        progress = InputMoves.movePosition(progress, task.input(), target, false, policy);
+        progress = InputMoves.movePosition(progress, task.getName(), partition, target, false, policy);
         if (replayCount == 0 && isNewTopic) {
             progress = ResultsStart.recordEnd(log, progress, task.output());
         }
@@ -686,7 +774,7 @@ final class PositionPlan {
                 policy.maySkip(),
                 "its state " + (isUnknown ? "can be" : "is") + " ahead of its results: " + task.output()
                         + " lacks the last result before the previous move of "
-                        + task.input().topic()
+                        + task.getName()
                         + " to another topic ID" + skipRemedy
                         + (isUnknown ? ". Pass --results-match instead if retention has deleted that result" : ""));
         return true;
@@ -694,7 +782,7 @@ final class PositionPlan {
 
     /** Handles a mirror whose results end before {@code stateOffset}. Returns the former input offset of the planned state. */
     private long planMirrorRewind(TaskResults task, long stateOffset, long handoverEnd) {
-        String topic = task.input().topic();
+        String topic = task.getName();
         long resultsEnd = task.getEndOffset();
         requireAcceptance(
                 resultsEnd >= handoverEnd || policy.isMatchConfirmed(),
@@ -704,7 +792,7 @@ final class PositionPlan {
         if (stateOffset <= handoverEnd) {
             return stateOffset;
         }
-        Rewind found = findRewind(task, Math.max(handoverEnd, resultsEnd));
+        Rewind found = Rewind.findRewind(log, task.input(), Map.of(topic, Math.max(handoverEnd, resultsEnd)), progress);
         // The payments that a cut-over has replayed have no results by which the mirror could locate them.
         if (found != null && FormerPositions.getOffset(found.getProgress(), topic) < handoverEnd) {
             found = null;
@@ -728,7 +816,7 @@ final class PositionPlan {
 
     private static String describeHandoverGap(TaskResults task, long handoverEnd) {
         return "its results end at offset " + task.getEndOffset() + " of "
-                + task.input().topic() + ", and it cannot write those before its takeover or last replay at offset "
+                + task.getName() + ", and it cannot write those before its takeover or last replay at offset "
                 + handoverEnd;
     }
 
@@ -742,14 +830,10 @@ final class PositionPlan {
                 + endOffset;
     }
 
-    private @Nullable Rewind findRewind(TaskResults task, long resultsEnd) {
-        return Rewind.findRewind(log, task.input(), resultsEnd, progress);
-    }
-
     /** Returns null if the task can be rewound to {@code found}. */
     private static @Nullable String describeRewindObstacle(TaskResults task, @Nullable Rewind found, long resultsEnd) {
-        String finding = "its state is ahead of its results, which end at offset " + resultsEnd + " of "
-                + task.input().topic();
+        String finding =
+                "its state is ahead of its results, which end at offset " + resultsEnd + " of " + task.getName();
         if (found == null) {
             return finding
                     + ", and the changelog cannot rebuild an earlier state, or the later imports cannot be read again."
@@ -771,11 +855,11 @@ final class PositionPlan {
                 progress.topicIds(),
                 progress.attributes(),
                 found.getProgress().fields());
-        return FormerPositions.getOffset(found.getProgress(), task.input().topic());
+        return FormerPositions.getOffset(found.getProgress(), task.getName());
     }
 
     private void planReplay(TaskResults task, long stateOffset, @Nullable OffsetRange range) {
-        String topic = task.input().topic();
+        String topic = task.getName();
         if (range == null) {
             addLoss(
                     Loss.Kind.INCOMPLETE_STATE,

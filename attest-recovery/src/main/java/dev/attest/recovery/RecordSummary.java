@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputOffset for a result, in the topic that the task read at that time
  * @param isRemoved whether this is a result that an operator has decided, which a replay would not reproduce
  * @param resultHash null for an input record
+ * @param inputPartition -1 for an input record
  */
 record RecordSummary(
         long inputOffset,
@@ -17,9 +18,10 @@ record RecordSummary(
         long timestampMs,
         boolean isRemoved,
         boolean isDuplicate,
-        @Nullable ResultHash resultHash) {
+        @Nullable ResultHash resultHash,
+        int inputPartition) {
     RecordSummary(long inputOffset, int keyHash, @Nullable String id, long timestampMs, boolean isRemoved) {
-        this(inputOffset, keyHash, id, timestampMs, isRemoved, false, null);
+        this(inputOffset, keyHash, id, timestampMs, isRemoved, false, null, -1);
     }
 
     /** Returns whether this result has added its ID to the state. */

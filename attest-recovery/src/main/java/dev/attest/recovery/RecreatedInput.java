@@ -145,7 +145,7 @@ final class RecreatedInput {
                         "Searched " + readCount + " results in " + task.output() + " for a recreation of the input.");
             }
         }
-        String topic = task.input().topic();
+        String topic = task.getName();
         if (restart != null) {
             return "its results start again at offset " + restart.inputOffset() + " of " + topic
                     + ", as after a recreation or in an output that another application shares";

@@ -1,11 +1,13 @@
 package dev.attest.recovery;
 
+import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
+import dev.attest.control.InputGrowth;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
 import dev.attest.execution.OutputPartitionCounts;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -138,7 +141,9 @@ public final class Repin {
                 "the partition count of " + resized + " has changed"
                         + (resized.equals(Set.of(changelog))
                                 ? ". Stop every worker with SIGTERM. If the disks hold every task's last commit, delete the changelog and follow docs/runbook.md for a deleted changelog"
-                                : ", so keys can have moved away from their state. Start a new application ID, and fill it with 'attest import'"));
+                                : ", so keys can have moved away from their state. Increase an input's count to a multiple of "
+                                        + log.getSource().getPartitionCount()
+                                        + ", as docs/operations.md describes under 'More input partitions'. Or start a new application ID, and fill it with 'attest import'"));
     }
 
     private static List<Optional<CommitHeader>> listLastCommits(DamagedLog log) {
@@ -156,18 +161,65 @@ public final class Repin {
                 streamPinnedStores(log).map(store -> new StoreDefinition(store.name(), store.kind(), 0)));
     }
 
+    /** Returns by name the inputs with more partitions than an operator has accepted, or than there are tasks. */
+    private static SortedMap<String, LogDescription.Topic> listGrownInputs(DamagedLog log) {
+        Agreement agreement = log.getControl().getAgreement();
+        SortedMap<String, LogDescription.Topic> grown = new TreeMap<>();
+        log.getActualIdentity().topics().forEach((name, pinned) -> {
+            LogDescription.Topic topic =
+                    Objects.requireNonNull(log.getDescription().topics().get(name));
+            if (agreement != null
+                    && agreement.getDefinition().isOnlyInput(name)
+                    && topic.getPartitionCount() > pinned.partitionCount()) {
+                grown.put(name, topic);
+            }
+        });
+        return grown;
+    }
+
+    /** Returns why the workers do not read the partitions that were added to the inputs. */
+    static List<String> listGrowthObjections(DamagedLog log) {
+        return listGrownInputs(log).entrySet().stream()
+                .map(input -> InputGrowth.findObjection(
+                        input.getKey(), input.getValue(), log.getSource().getPartitionCount(), log.getControl()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Lets the tasks read the added partitions of each input, on the operator's statement that no key has left its task. */
+    public static void acceptGrowth(DamagedLog log) {
+        requirePinned(log);
+        SortedMap<String, LogDescription.Topic> grown = listGrownInputs(log);
+        if (grown.isEmpty()) {
+            return;
+        }
+        log.getEnvironment().requireStoppedWorkers();
+        Identity actual = log.getActualIdentity();
+        SortedMap<String, PinnedTopic> topics = new TreeMap<>(actual.topics());
+        grown.forEach((name, topic) -> topics.put(name, new PinnedTopic(topic.id(), topic.getPartitionCount())));
+        writeIdentity(
+                log,
+                "let the tasks read the added partitions of " + grown.keySet() + ", whatever their keys",
+                new Identity(actual.clusterId(), topics, actual.stores()),
+                streamPinnedStores(log));
+    }
+
     private static Stream<StoreDefinition> streamPinnedStores(DamagedLog log) {
         return log.getControl().getIdentities().stream().flatMap(identity -> identity.stores().values().stream());
     }
 
     /** Replaces the identity records by one that has the current topics and each store's longest window. */
     private static void writeIdentity(DamagedLog log, String description, Stream<StoreDefinition> definitions) {
+        writeIdentity(log, description, log.getActualIdentity(), definitions);
+    }
+
+    private static void writeIdentity(
+            DamagedLog log, String description, Identity actual, Stream<StoreDefinition> definitions) {
         List<Identity> pinned = log.getControl().getIdentities();
         TreeMap<String, StoreDefinition> stores = new TreeMap<>();
         definitions
                 .sorted(Comparator.comparingLong(StoreDefinition::windowSeconds))
                 .forEach(store -> stores.put(store.name(), store));
-        Identity actual = log.getActualIdentity();
         Identity replacement = new Identity(actual.clusterId(), actual.topics(), stores);
         log.addStep(description, () -> {
             log.readBack(log.getControlWriter().append(replacement));
@@ -286,8 +338,8 @@ public final class Repin {
                         Loss.Kind.MISSING_RESULTS,
                         task,
                         progress.positions().keySet().stream()
-                                .map(topic ->
-                                        new InputRange(topic, task, 0, FormerPositions.getOffset(progress, topic)))
+                                .map(name ->
+                                        InputRange.fromName(name, task, 0, FormerPositions.getOffset(progress, name)))
                                 .filter(range -> range.endOffset() > 0)
                                 .toList(),
                         output + " was recreated, so readers cannot get the results that they had not read"));

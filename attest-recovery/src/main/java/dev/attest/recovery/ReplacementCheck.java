@@ -43,8 +43,9 @@ final class ReplacementCheck {
             return;
         }
         var progress = FormerPositions.getProgress(log, partition, last);
-        TaskResults results = policy.maySkip() ? null : TaskResults.findResults(log, partition, progress);
-        if (results != null && results.lacksResults(log, progress)) {
+        if (!policy.maySkip()
+                && TaskResults.listResults(log, partition, progress).stream()
+                        .anyMatch(results -> results.lacksResults(log, progress))) {
             log.addLoss(
                     Loss.Kind.UNVERIFIED_RESULTS,
                     partition,

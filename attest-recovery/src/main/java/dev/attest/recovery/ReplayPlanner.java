@@ -5,12 +5,18 @@ import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.ReplayExpectation.PriorityOrder;
 import dev.attest.execution.ReplayExpectation.TimeBounds;
+import dev.attest.execution.ReplayOrder;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
 import dev.attest.store.InputProgress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a task's {@link ReplayExpectation} from its committed results and its unread imports. */
@@ -22,7 +28,7 @@ final class ReplayPlanner {
      * handover have the last results of {@code task}. It extends the expectation of an unfinished replay.
      */
     static InputProgress expectResults(InputProgress progress, TaskResults task, OffsetRange range) {
-        String topic = task.input().topic();
+        String topic = task.getName();
         HandoverState handover = InputMoves.getHandover(progress, topic);
         ReplayExpectation earlier = ReplayExpectation.fromProgress(progress, topic);
         long startOffset = Math.max(range.start(), handover.endOffset());
@@ -57,68 +63,102 @@ final class ReplayPlanner {
      */
     static InputProgress orderImports(DamagedLog log, int partition, InputProgress progress, ResultPolicy policy) {
         TaskImports imports = TaskImports.findImports(log, partition, progress);
-        TaskResults task = imports != null && (ReplayExpectation.isPending(progress) || imports.hasUnreadRows())
-                ? TaskResults.findResults(log, partition, progress)
-                : null;
-        if (imports == null || task == null) {
+        if (imports == null || !(ReplayExpectation.isPending(progress) || imports.hasUnreadRows())) {
             return progress;
         }
-        String topic = task.input().topic();
-        HandoverState handover = InputMoves.getHandover(progress, topic);
-        ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, topic);
-        if (expectation == null) {
-            long offset = FormerPositions.getOffset(progress, topic);
-            // An input without a position can wait for a cut-over, whose records the order would defer.
-            if (!handover.isFinal()
-                    || offset < handover.endOffset()
-                    || !progress.positions().containsKey(topic)) {
-                return progress;
+        Map<TaskResults, ReplayExpectation> expectations = new LinkedHashMap<>();
+        for (TaskResults task : TaskResults.listResults(log, partition, progress)) {
+            HandoverState handover = InputMoves.getHandover(progress, task.getName());
+            ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, task.getName());
+            long offset = FormerPositions.getOffset(progress, task.getName());
+            if (expectation != null || (handover.isFinal() && offset >= handover.endOffset())) {
+                expectations.put(task, expectation != null ? expectation : ReplayExpectation.createEmpty(offset, true));
             }
-            expectation = ReplayExpectation.createEmpty(offset, true);
         }
-        List<RecordSummary> results = IntStream.range(
-                        0, Math.toIntExact(expectation.expected().count()))
-                .mapToObj(task.results()::findRecord)
-                .filter(Objects::nonNull)
-                .toList();
-        PriorityOrder order = imports.planOrder(results, planTimeBounds(imports, task, expectation, results, policy));
-        return ReplayExpectation.replaceAttribute(
-                progress,
-                topic,
-                expectation.withOrder(new PriorityOrder(
-                        order.offsetBeforeReplay(),
-                        order.offsetBeforeResults(),
-                        order.comparesValues() && expectation.order().comparesValues(),
-                        order.timeBounds())));
+        if (expectations.isEmpty()) {
+            return progress;
+        }
+        PriorityOrder planned =
+                imports.planOrder(listReplayedResults(expectations), planTimeBounds(imports, expectations, policy));
+        PriorityOrder order = new PriorityOrder(
+                planned.offsetBeforeReplay(),
+                planned.offsetBeforeResults(),
+                planned.comparesValues()
+                        && expectations.values().stream()
+                                .allMatch(earlier -> earlier.order().comparesValues()),
+                planned.timeBounds());
+        InputProgress ordered = progress;
+        for (var entry : expectations.entrySet()) {
+            ordered = ReplayExpectation.replaceAttribute(
+                    ordered, entry.getKey().getName(), entry.getValue().withOrder(order));
+        }
+        return ordered;
+    }
+
+    /** Returns {@code progress} with the order in which the results show that the task has merged its {@code partitions}. */
+    static InputProgress orderPartitions(InputProgress progress, List<TaskResults> partitions) {
+        Map<TaskResults, ReplayExpectation> expectations = new LinkedHashMap<>();
+        partitions.forEach(task -> Optional.ofNullable(ReplayExpectation.fromProgress(progress, task.getName()))
+                .ifPresent(expectation -> expectations.put(task, expectation)));
+        if (expectations.size() < 2) {
+            return progress;
+        }
+        Deque<ReplayOrder.Run> runs = new ArrayDeque<>();
+        for (RecordSummary result : listReplayedResults(expectations)) {
+            if (runs.isEmpty() || runs.getFirst().partition() != result.inputPartition()) {
+                runs.addFirst(new ReplayOrder.Run(result.inputPartition(), result.inputOffset() + 1));
+            }
+        }
+        return new ReplayOrder(List.copyOf(runs)).replaceField(progress);
+    }
+
+    /** Returns the retained results that {@code expectations}, which are of one task, cover, newest first. */
+    private static List<RecordSummary> listReplayedResults(Map<TaskResults, ReplayExpectation> expectations) {
+        Map<Integer, Long> remainingCounts = new HashMap<>();
+        expectations.forEach((task, expectation) -> remainingCounts.put(
+                task.input().partition(), expectation.expected().count()));
+        remainingCounts.values().removeIf(count -> count == 0);
+        SummaryReader.Tail tail = expectations.keySet().iterator().next().taskResults();
+        List<RecordSummary> results = new ArrayList<>();
+        for (int index = 0; !remainingCounts.isEmpty() && tail.findRecord(index) != null; index++) {
+            RecordSummary result = tail.getRecord(index);
+            if (remainingCounts.containsKey(result.inputPartition())) {
+                remainingCounts.computeIfPresent(
+                        result.inputPartition(), (partition, count) -> count == 1 ? null : count - 1);
+                results.add(result);
+            }
+        }
+        return results;
     }
 
     /**
      * An accepted ID is stamped with the stream time, which its result does not show. Only the input has the timestamps,
      * because the output can have {@code LogAppendTime}.
-     *
-     * @param results newest first
      */
     private static TimeBounds planTimeBounds(
-            TaskImports imports,
-            TaskResults task,
-            ReplayExpectation expectation,
-            List<RecordSummary> results,
-            ResultPolicy policy) {
-        long startOffset = Math.max(
-                expectation.startOffset(),
-                FormerPositions.getOffset(imports.progress(), task.input().topic()));
-        List<RecordSummary> records =
-                task.inputs().readRecords(startOffset, expectation.endOffset(), Integer.MAX_VALUE);
+            TaskImports imports, Map<TaskResults, ReplayExpectation> expectations, ResultPolicy policy) {
         long endTimeMs = 0;
         long firstAcceptedMs = Long.MAX_VALUE;
-        for (int index = 0; index < records.size(); index++) {
-            RecordSummary record = records.get(records.size() - 1 - index);
-            endTimeMs = Math.max(endTimeMs, record.timestampMs());
-            if (index >= results.size() || results.get(index).isAccepted()) {
-                firstAcceptedMs = Math.min(firstAcceptedMs, record.timestampMs());
+        long minTimestampMs = 0;
+        for (var entry : expectations.entrySet()) {
+            TaskResults task = entry.getKey();
+            ReplayExpectation expectation = entry.getValue();
+            long startOffset =
+                    Math.max(expectation.startOffset(), FormerPositions.getOffset(imports.progress(), task.getName()));
+            List<RecordSummary> records =
+                    task.inputs().readRecords(startOffset, expectation.endOffset(), Integer.MAX_VALUE);
+            for (int index = 0; index < records.size(); index++) {
+                RecordSummary record = records.get(records.size() - 1 - index);
+                RecordSummary result =
+                        index < expectation.expected().count() ? task.results().findRecord(index) : null;
+                endTimeMs = Math.max(endTimeMs, record.timestampMs());
+                if (result == null || result.isAccepted()) {
+                    firstAcceptedMs = Math.min(firstAcceptedMs, record.timestampMs());
+                }
             }
+            minTimestampMs =
+                    Math.max(minTimestampMs, expectation.order().timeBounds().minTimestampMs());
         }
-        long minTimestampMs = expectation.order().timeBounds().minTimestampMs();
         long importTimeMs = imports.findLatestTimestampMs();
         long leadSeconds = importTimeMs / 1000
                 - Math.max(
@@ -129,7 +169,7 @@ final class ReplayPlanner {
             imports.log()
                     .addLoss(
                             Loss.Kind.LATE_EXPIRY,
-                            task.input().partition(),
+                            imports.partition().partition(),
                             policy.mayExpireLate() || policy.mayRepeat(),
                             imports.partition() + " has an unread import with timestamps up to " + leadSeconds
                                     + " s after those of the payments to replay. Their order is lost, and it decides when the IDs of"

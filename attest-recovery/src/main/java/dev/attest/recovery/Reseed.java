@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -273,20 +272,15 @@ public final class Reseed {
                     "the disk's state replaces the log's at " + DamagedLog.formatPositions(last.progress())
                             + ", even if it is older");
         }
-        TaskResults task = TaskResults.findResults(log, partition, progress);
-        InputPosition position =
-                task == null ? null : progress.positions().get(task.input().topic());
-        boolean isAheadOfResults = task != null
-                && position != null
-                && !FormerPositions.isFormer(position)
-                && task.lacksResults(log, progress);
-        if (isAheadOfResults
+        List<TaskResults> results = TaskResults.listResults(log, partition, progress);
+        TaskResults missing = TaskResults.findMissingResults(log, results, progress);
+        if (missing != null
                 && !isAtLastCommit
                 && !policy.maySkip()
-                && !selection.acceptMissingResults(Objects.requireNonNull(task), progress)) {
+                && !selection.acceptMissingResults(missing, progress)) {
             return;
         }
-        if (task == null && copies.isBackup()) {
+        if (results.isEmpty() && copies.isBackup()) {
             log.addLoss(
                     Loss.Kind.REPEATED_RESULTS,
                     partition,
@@ -300,12 +294,14 @@ public final class Reseed {
             return;
         }
         ControlRestoration.restoreFeatureLevel(log, partition, newest);
-        boolean mayNeedRewind = isAheadOfResults
+        boolean mayNeedRewind = missing != null
                 || !log.findLostResults(partition).isEmpty()
-                || (task != null
-                        && position != null
-                        && FormerPositions.isUndecided(position)
-                        && FormerPositions.getOriginalOffset(position) > task.getEndOffset());
+                || results.stream().anyMatch(task -> {
+                    InputPosition position = progress.positions().get(task.getName());
+                    return position != null
+                            && FormerPositions.isUndecided(position)
+                            && FormerPositions.getOriginalOffset(position) > task.getEndOffset();
+                });
         boolean isMirror =
                 !copy.identity().clusterId().equals(log.getDescription().clusterId());
         log.addStep(

@@ -7,7 +7,6 @@ import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
-import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
@@ -18,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the way on for a task whose outputs have lost committed results, whatever its halt names. */
@@ -151,7 +151,11 @@ final class ResultRewrite {
                         range.partition(),
                         range.startOffset(),
                         isRewound
-                                ? Math.min(range.endOffset(), FormerPositions.getOffset(next, range.topic()))
+                                ? Math.min(
+                                        range.endOffset(),
+                                        FormerPositions.getOffset(
+                                                next,
+                                                log.getName(new TopicPartition(range.topic(), range.partition()))))
                                 : range.endOffset()))
                 .filter(range -> range.startOffset() < range.endOffset())
                 .toList();
@@ -190,25 +194,21 @@ final class ResultRewrite {
 
     private void addRepeats(InputProgress target, ResultPolicy policy) {
         // Readers can have read all results of a former topic.
-        TaskResults task = losses.stream()
-                        .allMatch(loss -> loss.isProven()
-                                && OutputPartitionCounts.hasUsedTopic(
-                                        loss.end(),
-                                        loss.output().topic(),
-                                        log.getTopicId(loss.output().topic())))
-                ? TaskResults.findResults(log, partition, progress)
-                : null;
-        boolean isExact = task != null && !task.hasForeignLastResult(log, progress);
+        List<TaskResults> results = losses.stream().allMatch(LostResults::isProven)
+                ? TaskResults.listResults(log, partition, progress)
+                : List.of();
+        boolean isExact =
+                !results.isEmpty() && results.stream().noneMatch(task -> task.hasForeignLastResult(log, progress));
         Map<String, Long> endOffsets = new TreeMap<>();
-        if (task != null && isExact) {
-            endOffsets.put(task.input().topic(), task.getEndOffset());
+        if (isExact) {
+            results.forEach(task -> endOffsets.put(task.getName(), task.getEndOffset()));
         } else {
             progress.positions()
                     .keySet()
                     .forEach(topic -> endOffsets.put(topic, FormerPositions.getOffset(progress, topic)));
         }
         List<InputRange> inputs = endOffsets.entrySet().stream()
-                .map(end -> new InputRange(
+                .map(end -> InputRange.fromName(
                         end.getKey(),
                         partition,
                         Math.max(

@@ -2,6 +2,7 @@ package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltNote;
+import dev.attest.log.InputNames;
 import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
@@ -56,7 +57,7 @@ public final class Resume {
         PositionPlan plan = new PositionPlan(log, partition, last, policy);
         plan.getProgress().positions().forEach((topic, position) -> {
             if (FormerPositions.isFormer(position)) {
-                plan.moveInput(topic, InputProbe.getStart(log, new TopicPartition(topic, partition)), false);
+                plan.moveInput(topic, InputProbe.getStart(log, InputNames.parseName(topic, partition)), false);
             }
         });
         String staleHandover = TaskImports.describeStaleHandover(

@@ -2,7 +2,9 @@ package dev.attest.recovery;
 
 import dev.attest.control.RecoveryState;
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.ReplayDigest;
 import dev.attest.execution.ReplayExpectation;
+import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
 import dev.attest.protocol.ScratchReplay;
@@ -30,6 +32,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -55,16 +59,18 @@ record Rewind(
     record Move(String topic, CommitHeader parent, long offset) {}
 
     /**
-     * Returns the rewind from {@code current} to the last commit at or before {@code maxOffset}. Returns null unless the
+     * Returns the rewind from {@code current} to the last commit at or before {@code maxOffsets}, by input name. Returns null unless the
      * log can rebuild that commit, and the other inputs retain what the task has read since.
      */
-    static @Nullable Rewind findRewind(DamagedLog log, TopicPartition input, long maxOffset, InputProgress current) {
+    static @Nullable Rewind findRewind(
+            DamagedLog log, TopicPartition input, Map<String, Long> maxOffsets, InputProgress current) {
         Rewind found = findLastCommit(
                 log,
                 input,
-                (progress, offset) ->
-                        !InputMoves.getHandover(progress, input.topic()).equals(HandoverState.HELD)
-                                && FormerPositions.getOffset(progress, input.topic()) <= maxOffset);
+                (progress, offset) -> !InputMoves.getHandover(progress, log.getName(input))
+                                .equals(HandoverState.HELD)
+                        && maxOffsets.entrySet().stream()
+                                .allMatch(max -> FormerPositions.getOffset(progress, max.getKey()) <= max.getValue()));
         return found != null && found.isRetained(found.rewindOtherInputs(current)) ? found : null;
     }
 
@@ -73,7 +79,7 @@ record Rewind(
         Map<String, InputPosition> positions = new TreeMap<>();
         current.positions().forEach((topic, position) -> {
             long distance = distances.getOrDefault(topic, 0L);
-            if (distance != 0 && !topic.equals(input.topic())) {
+            if (distance != 0 && !topic.equals(log.getName(input))) {
                 positions.put(topic, new InputPosition(position.offset() - distance, -1));
             }
         });
@@ -82,19 +88,27 @@ record Rewind(
 
     /** Returns the rewind to the commit that began the replay of {@code current}, or null if it cannot be repeated. */
     static @Nullable Rewind findReplayStart(DamagedLog log, TopicPartition input, InputProgress current) {
-        ReplayExpectation failed = Objects.requireNonNull(ReplayExpectation.fromProgress(current, input.topic()));
-        AtomicLong minCount = new AtomicLong(failed.expected().count() - 1);
+        ReplayExpectation failed = Objects.requireNonNull(ReplayExpectation.fromProgress(current, log.getName(input)));
+        AtomicLong minCount = new AtomicLong(sumCounts(current, ReplayExpectation::expected) - 1);
         Rewind found = findLastCommit(log, input, (progress, offset) -> {
-            ReplayExpectation earlier = ReplayExpectation.fromProgress(progress, input.topic());
+            ReplayExpectation earlier = ReplayExpectation.fromProgress(progress, log.getName(input));
             return earlier != null
                     && earlier.expected().equals(failed.expected())
                     && current.topicIds()
                             .entrySet()
                             .containsAll(progress.topicIds().entrySet())
-                    && earlier.actual().count()
-                            == minCount.accumulateAndGet(earlier.actual().count(), Math::min);
+                    && sumCounts(progress, ReplayExpectation::actual)
+                            == minCount.accumulateAndGet(sumCounts(progress, ReplayExpectation::actual), Math::min);
         });
         return found != null && found.isRetained(found.getProgress().positions()) ? found : null;
+    }
+
+    /** Sums over all input partitions of the task. */
+    private static long sumCounts(InputProgress progress, Function<ReplayExpectation, ReplayDigest> digest) {
+        return progress.positions().keySet().stream()
+                .flatMap(name -> Stream.ofNullable(ReplayExpectation.fromProgress(progress, name)))
+                .mapToLong(expectation -> digest.apply(expectation).count())
+                .sum();
     }
 
     /** Returns the rewind to the last commit below {@code changelogOffset}, or null unless every input has the records since then. */
@@ -126,7 +140,7 @@ record Rewind(
     /** A position of a former topic is out of range. */
     private boolean isRetained(Map<String, InputPosition> positions) {
         return positions.entrySet().stream().allMatch(entry -> {
-            OffsetRange retained = InputProbe.getOffsets(log, new TopicPartition(entry.getKey(), input.partition()));
+            OffsetRange retained = InputProbe.getOffsets(log, InputNames.parseName(entry.getKey(), log.getTask(input)));
             return entry.getValue().offset() >= retained.start()
                     && entry.getValue().offset() <= retained.end();
         });
@@ -139,8 +153,8 @@ record Rewind(
         AtomicReference<@Nullable CommitHeader> previous = new AtomicReference<>();
         AtomicReference<@Nullable Rewind> found = new AtomicReference<>();
         ChangelogSource source = log.getSource();
-        long logStart = source.getOffsets(input.partition()).start();
-        source.readCommits(input.partition(), logStart, 0, UnreadableRecords.SKIP, commit -> {
+        long logStart = source.getOffsets(log.getTask(input)).start();
+        source.readCommits(log.getTask(input), logStart, 0, UnreadableRecords.SKIP, commit -> {
             CommitHeader header = commit.record().getHeader();
             CommitHeader before = previous.getAndSet(header);
             Rewind candidate = found.get();
@@ -193,7 +207,7 @@ record Rewind(
                 .withTopicIds(first.progress().topicIds());
         // The reseed of a recreated changelog has no parent either.
         if (!first.parentHash().equals(CommitHash.NONE)
-                || log.getRecovery(input.partition()).formerTopicIds().isPresent()
+                || log.getRecovery(log.getTask(input)).formerTopicIds().isPresent()
                 || hasAncestor(first)
                 || !isTarget.test(empty, -1L)
                 || first.progress().positions().entrySet().stream()
@@ -217,10 +231,10 @@ record Rewind(
     private boolean dropsLostRecords(CommitHeader last) {
         return last.progress().positions().entrySet().stream()
                 .anyMatch(entry -> distances.containsKey(entry.getKey())
-                        && !entry.getKey().equals(input.topic())
+                        && !entry.getKey().equals(log.getName(input))
                         && !FormerPositions.isFormer(entry.getValue())
                         && InputProbe.hasLostRecords(
-                                log, new TopicPartition(entry.getKey(), input.partition()), entry.getValue()));
+                                log, InputNames.parseName(entry.getKey(), log.getTask(input)), entry.getValue()));
     }
 
     /**
@@ -230,7 +244,7 @@ record Rewind(
     boolean canRepeatImports() {
         return moves.stream().allMatch(move -> {
             InputProgress progress = move.parent().progress();
-            TaskImports imports = TaskImports.findImports(log, input.partition(), progress);
+            TaskImports imports = TaskImports.findImports(log, log.getTask(input), progress);
             boolean keepsOffsets = move.offset() == FormerPositions.getOffset(progress, move.topic());
             return imports != null && imports.matchesMirrorOffset(move.offset(), move.parent(), keepsOffsets);
         });
@@ -251,7 +265,7 @@ record Rewind(
             boolean isMove = changesTopic && before.rebuildStart().equals(after.rebuildStart());
             long distance = FormerPositions.getOffset(after.progress(), topic)
                     - FormerPositions.getOffset(before.progress(), topic);
-            if (topic.equals(input.topic())) {
+            if (topic.equals(log.getName(input))) {
                 // The target's offset applies to another topic ID only after a move that has kept the offsets.
                 if (changesTopic && !(isMove && distance == 0)) {
                     return false;
@@ -288,7 +302,7 @@ record Rewind(
 
     /** Adds a loss if the task would apply imported IDs before payments that had preceded them. {@code next} is its planned progress. */
     void checkImportOrder(InputProgress next, ResultPolicy policy) {
-        TaskImports imports = TaskImports.findImports(log, input.partition(), next);
+        TaskImports imports = TaskImports.findImports(log, log.getTask(input), next);
         if (imports == null || !laterTopics.contains(imports.partition().topic())) {
             return;
         }
@@ -305,7 +319,7 @@ record Rewind(
         if (hasId.get()) {
             log.addLoss(
                     Loss.Kind.INCOMPLETE_STATE,
-                    input.partition(),
+                    log.getTask(input),
                     policy.mayRepeat(),
                     "the task reads the IDs from offset " + offset + " of " + imports.partition()
                             + " again, now before payments that had preceded them, which can then get another status."
@@ -315,7 +329,7 @@ record Rewind(
 
     /** Rebuilds the target's state, commits it with {@code next} after {@code last}, and deletes the earlier records. */
     void commitState(CommitHeader last, InputProgress next) {
-        int partition = input.partition();
+        int partition = log.getTask(input);
         log.getEnvironment().useScratchDirectory(directory -> {
             try (TaskStore store = StateRebuild.openStart(log.getSource(), partition, directory, target)) {
                 if (target != null) {
@@ -335,7 +349,7 @@ record Rewind(
 
     private void rebuildState(TaskStore store, CommittedRecord end) {
         ChangelogSource source = log.getSource();
-        int partition = input.partition();
+        int partition = log.getTask(input);
         CommitPoint snapshot = store.getLastCommit();
         long firstSequence = snapshot != null
                 ? snapshot.header().sequence()

@@ -155,11 +155,10 @@ final class SnapshotCopies implements CopySource {
     }
 
     private boolean isAheadOfResults(int task, InputProgress progress) {
-        TaskResults results = TaskResults.findResults(log, task, progress);
-        String topic = results == null ? "" : results.input().topic();
-        return results != null
-                && log.getTopicId(topic).equals(progress.topicIds().get(topic))
-                && results.lacksResults(log, progress);
+        return TaskResults.listResults(log, task, progress).stream()
+                .anyMatch(results -> log.getTopicId(results.getName())
+                                .equals(progress.topicIds().get(results.input().topic()))
+                        && results.lacksResults(log, progress));
     }
 
     @Override

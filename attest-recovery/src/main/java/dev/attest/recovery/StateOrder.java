@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.control.RecoveryState.StateSource;
+import dev.attest.log.InputNames;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -204,21 +205,21 @@ final class StateOrder {
         if (onDisk == null) {
             return inLog.offset() <= 0 ? Comparison.EQUAL : Comparison.BEHIND;
         }
-        UUID diskId = diskSource.topicIds().get(topic);
-        UUID loggedId = loggedSource.topicIds().get(topic);
+        UUID diskId = diskSource.topicIds().get(InputNames.getTopic(topic));
+        UUID loggedId = loggedSource.topicIds().get(InputNames.getTopic(topic));
         if (FormerPositions.isFormer(onDisk) != FormerPositions.isFormer(inLog)) {
             if (FormerPositions.isFormer(inLog)) {
                 return Comparison.AHEAD;
             }
             // A move to the current topic has added nothing to the log's state.
             boolean isMoved =
-                    loggedId != null && !loggedId.equals(logged.topicIds().get(topic));
+                    loggedId != null && !loggedId.equals(logged.topicIds().get(InputNames.getTopic(topic)));
             return isMoved ? Comparison.OTHER_TOPIC : Comparison.BEHIND;
         }
         Comparison offsets =
                 compareValues(FormerPositions.getOffset(disk, topic), FormerPositions.getOffset(logged, topic));
         if (!FormerPositions.isFormer(onDisk) && !log.isRemoved(topic)) {
-            return compareCurrentPositions(new TopicPartition(topic, partition), onDisk, inLog, offsets);
+            return compareCurrentPositions(InputNames.parseName(topic, partition), onDisk, inLog, offsets);
         }
         if (diskId != null && loggedId != null) {
             return diskId.equals(loggedId) ? offsets : Comparison.OTHER_TOPIC;

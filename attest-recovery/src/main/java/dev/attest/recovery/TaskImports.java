@@ -57,7 +57,9 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
     boolean mayHaveTakenOver(String input) {
         return isFormer()
                 || getOffset() < InputProbe.getOffsets(log, partition).start()
-                || hasUnreadValue(value -> format.takeoverParser().apply(value).isPresent())
+                || hasUnreadValue(value -> !format.takeoverParser()
+                        .apply(value, partition.partition())
+                        .isEmpty())
                 || (log.findLaterPublishedOffsets(partition.partition(), progress)
                                 .containsKey(input)
                         && !hasUnreadValue(format.handoverTest()));

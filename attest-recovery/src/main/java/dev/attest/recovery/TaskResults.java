@@ -7,6 +7,7 @@ import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.InputRange;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayDigest;
+import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
@@ -31,9 +32,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The input and the results of one task of a job with a {@link ResultFormat}.
+ * One input partition of a task, and its results, in a job with a {@link ResultFormat}.
  *
  * @param results newest first
+ * @param taskResults those of all partitions of the task, newest first
  * @param hasExpiredResults whether the output has deleted records from the {@link ResultsStart} on
  */
 record TaskResults(
@@ -41,19 +43,39 @@ record TaskResults(
         TopicPartition output,
         SummaryReader inputs,
         SummaryReader.Tail results,
+        SummaryReader.Tail taskResults,
         FormerResults former,
         boolean hasExpiredResults) {
-    /** Returns null for another job, if the results are spread over several partitions, or if retention has removed all. */
-    static @Nullable TaskResults findResults(DamagedLog log, int partition, InputProgress progress) {
+    /** Returns the {@linkplain InputNames name} of {@link #input} in the task's commits. */
+    String getName() {
+        return InputNames.formatName(input, output.partition());
+    }
+
+    /** Returns a partition of the task for which {@link #lacksResults} holds in the current topic, or null. */
+    static @Nullable TaskResults findMissingResults(
+            DamagedLog log, List<TaskResults> partitions, InputProgress progress) {
+        return partitions.stream()
+                .filter(results -> progress.positions().get(results.getName()) != null
+                        && !FormerPositions.isFormer(
+                                Objects.requireNonNull(progress.positions().get(results.getName())))
+                        && results.lacksResults(log, progress))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /**
+     * Returns the results of each input partition of the task {@code partition}. Returns none for another job, if the results
+     * are spread over several partitions, or if retention has removed too many.
+     */
+    static List<TaskResults> listResults(DamagedLog log, int partition, InputProgress progress) {
         ResultFormat format = findFormat(log);
         if (format == null) {
-            return null;
+            return List.of();
         }
         // After the loss of the control topic, only commits name the topics.
         Map<String, Integer> usedCounts = OutputPartitionCounts.parseCounts(progress);
         Set<String> topics = new TreeSet<>(log.getTopics().outputs());
-        topics.addAll(usedCounts.keySet());
-        topics.addAll(progress.positions().keySet());
+        topics.addAll(DamagedLog.listTopics(progress));
         topics.remove(format.auxiliaryInput().resolveName(log.getTopics().applicationId()));
         Agreement agreement = log.getControl().getAgreement();
         List<String> inputs = topics.stream()
@@ -62,36 +84,57 @@ record TaskResults(
                 .toList();
         inputs.forEach(topics::remove);
         if (inputs.size() != 1 || topics.size() != 1) {
-            return null;
+            return List.of();
         }
         String output = topics.iterator().next();
         PinnedTopic pinned = log.getActualIdentity().topics().get(output);
         if (usedCounts.getOrDefault(output, pinned == null ? 0 : pinned.partitionCount())
                 != log.getSource().getPartitionCount()) {
-            return null;
+            return List.of();
         }
         TopicPartition outputPartition = new TopicPartition(output, partition);
         log.requireReadable(outputPartition);
         OffsetRange retained = InputProbe.getOffsets(log, outputPartition);
         long firstOffset = Math.min(ResultsStart.getOffset(log, progress, output), retained.end());
-        var outputs = new SummaryReader(
-                log,
-                outputPartition,
-                new OffsetRange(Math.max(firstOffset, retained.start()), retained.end()),
-                record -> parseResult(format, record));
-        SummaryReader.Tail results = outputs.openTail(Long.MAX_VALUE);
+        OffsetRange range = new OffsetRange(Math.max(firstOffset, retained.start()), retained.end());
         boolean hasExpiredResults = retained.start() > firstOffset;
-        if (results.findRecord(0) == null && hasExpiredResults) {
-            return null;
-        }
-        TopicPartition input = new TopicPartition(inputs.get(0), partition);
-        return new TaskResults(
-                input,
-                outputPartition,
-                new SummaryReader(log, input, record -> parseInput(format, record)),
-                results,
-                FormerResults.fromProgress(progress),
-                hasExpiredResults);
+        List<TopicPartition> partitions = log.listPartitions(inputs.get(0), partition);
+        SummaryReader.Tail taskResults = new SummaryReader(log, outputPartition, range, record -> {
+                    RecordSummary result = parseResult(format, record);
+                    return result != null
+                                    && partitions.contains(new TopicPartition(inputs.get(0), result.inputPartition()))
+                            ? result
+                            : null;
+                })
+                .openTail(Long.MAX_VALUE);
+        List<TaskResults> all = partitions.stream()
+                .map(input -> new TaskResults(
+                        input,
+                        outputPartition,
+                        new SummaryReader(log, input, record -> parseInput(format, record)),
+                        partitions.size() == 1
+                                ? taskResults
+                                : new SummaryReader(
+                                                log,
+                                                outputPartition,
+                                                range,
+                                                record -> parseResult(format, record, input.partition()))
+                                        .openTail(Long.MAX_VALUE),
+                        taskResults,
+                        FormerResults.fromProgress(progress),
+                        hasExpiredResults))
+                .toList();
+        List<TaskResults> known = all.stream()
+                .filter(results -> !hasExpiredResults || results.results.findRecord(0) != null)
+                .toList();
+        // If the retained results begin before the state, a partition without one has none after the state.
+        return known.size() == all.size() || known.stream().anyMatch(results -> results.hasResultBefore(progress))
+                ? known
+                : List.of();
+    }
+
+    private boolean hasResultBefore(InputProgress progress) {
+        return results.findRecord(countResultsFrom(FormerPositions.getOffset(progress, getName()))) != null;
     }
 
     /** Returns null for another job. */
@@ -109,21 +152,17 @@ record TaskResults(
                 .matcher(new String(Objects.requireNonNullElse(record.value(), new byte[0]), UTF_8));
     }
 
-    /** Returns the input partition that {@code record} names, or -1 if it is no result. */
-    static int parseInputPartition(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
-        Matcher matcher = createMatcher(format, record);
-        return matcher.matches() ? Integer.parseInt(matcher.group("partition")) : -1;
-    }
-
-    private static @Nullable RecordSummary parseResult(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
-        return parseResult(format, record, record.partition());
-    }
-
     /** Returns null unless {@code record} is a result for {@code inputPartition}. */
-    static @Nullable RecordSummary parseResult(
+    private static @Nullable RecordSummary parseResult(
             ResultFormat format, ConsumerRecord<byte[], byte[]> record, int inputPartition) {
+        RecordSummary result = parseResult(format, record);
+        return result != null && result.inputPartition() == inputPartition ? result : null;
+    }
+
+    /** Returns null unless {@code record} is a result. */
+    static @Nullable RecordSummary parseResult(ResultFormat format, ConsumerRecord<byte[], byte[]> record) {
         Matcher matcher = createMatcher(format, record);
-        return matcher.matches() && Integer.parseInt(matcher.group("partition")) == inputPartition
+        return matcher.matches()
                 ? new RecordSummary(
                         Long.parseLong(matcher.group("offset")),
                         Arrays.hashCode(record.key()),
@@ -133,7 +172,8 @@ record TaskResults(
                         matcher.group("duplicate") != null,
                         ReplayDigest.ResultHash.fromResult(
                                 format.decisionExtractor().apply(record.value()),
-                                format.valueExtractor().apply(record.value())))
+                                format.valueExtractor().apply(record.value())),
+                        Integer.parseInt(matcher.group("partition")))
                 : null;
     }
 
@@ -202,7 +242,7 @@ record TaskResults(
      */
     List<InputRange> findGaps(DamagedLog log, long startOffset) {
         ResultFormat format = Objects.requireNonNull(findFormat(log));
-        var outputs = new SummaryReader(log, output, record -> parseResult(format, record));
+        var outputs = new SummaryReader(log, output, record -> parseResult(format, record, input.partition()));
         List<InputRange> gaps = new ArrayList<>();
         var elections = log.waitForResult(
                 "the elections of " + output,
@@ -281,7 +321,7 @@ record TaskResults(
 
     /** Returns whether the input is known to retain a record without a result that {@code progress} covers. Its offsets must be current. */
     boolean lacksResults(DamagedLog log, InputProgress progress) {
-        var position = progress.positions().get(input.topic());
+        var position = progress.positions().get(getName());
         if (position == null || hasForeignLastResult(log, progress)) {
             return false;
         }
@@ -292,7 +332,7 @@ record TaskResults(
                 input,
                 Math.max(
                         getEndOffset(),
-                        InputMoves.getHandover(progress, input.topic()).endOffset()),
+                        InputMoves.getHandover(progress, getName()).endOffset()),
                 unread == null ? endOffset : Math.min(endOffset, unread.offset()));
     }
 
@@ -322,7 +362,7 @@ record TaskResults(
         if (last.inputOffset() < inputs.getEndOffset() && hasOffsetOfLastResult()) {
             return false;
         }
-        var position = progress.positions().get(input.topic());
+        var position = progress.positions().get(getName());
         if (position == null || FormerPositions.isFormer(position)) {
             return true;
         }

@@ -29,7 +29,7 @@ public record LostResults(
     /** Returns the input of {@code task} whose results can be missing. */
     public List<InputRange> listInputRanges(int task) {
         return end.positions().entrySet().stream()
-                .map(position -> new InputRange(
+                .map(position -> InputRange.fromName(
                         position.getKey(),
                         task,
                         Math.max(0, StageOffsets.getProcessedOffset(start, position.getKey())),

@@ -3,7 +3,10 @@ package dev.attest.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.attest.control.ResultFormat;
+import dev.attest.execution.AddedPartitions;
 import dev.attest.execution.HandoverState;
+import dev.attest.log.InputNames;
+import dev.attest.log.LogDescription;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.TransactionId;
 import dev.attest.program.StageOffsets;
@@ -17,12 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -35,50 +38,59 @@ public final class NamedResultSearch {
     /**
      * The inputs of a task at its last commit.
      *
-     * @param startOffsets by topic, the first offset that has no result in that commit or an earlier one
-     * @param sharedTopics those for which another system can still write results
+     * @param startOffsets by input partition, the first offset that has no result in that commit or an earlier one
+     * @param sharedInputs those for which another system can still write results
      * @param handoverTopics the managed inputs, whose unread records can end that
      */
     public record Inputs(
             ResultFormat format,
-            Map<String, Long> startOffsets,
-            Set<String> sharedTopics,
+            Map<TopicPartition, Long> startOffsets,
+            Set<TopicPartition> sharedInputs,
             List<String> handoverTopics) {
+        /** {@code changelog} is the task's. */
         public static Inputs create(
                 ResultFormat format,
                 Collection<String> topics,
                 List<String> managedTopics,
+                TopicPartition changelog,
+                LogDescription description,
                 InputProgress progress,
                 boolean hasHeldInput) {
-            Map<String, Long> startOffsets = new TreeMap<>();
-            Set<String> sharedTopics = new HashSet<>();
-            for (String topic : topics) {
-                HandoverState handover = HandoverState.fromProgress(progress, topic);
-                startOffsets.put(
-                        topic, Math.max(handover.endOffset(), StageOffsets.getProcessedOffset(progress, topic)));
-                if (!handover.isFinal()
-                        || (hasHeldInput && !progress.positions().containsKey(topic))) {
-                    sharedTopics.add(topic);
+            ToIntFunction<String> counts = topic ->
+                    Objects.requireNonNull(description.topics().get(topic)).getPartitionCount();
+            Map<TopicPartition, Long> startOffsets = new LinkedHashMap<>();
+            Set<TopicPartition> sharedInputs = new HashSet<>();
+            for (String topic : new TreeSet<>(topics)) {
+                for (TopicPartition input : InputNames.listPartitions(
+                        topic, changelog.partition(), counts.applyAsInt(changelog.topic()), counts.applyAsInt(topic))) {
+                    String name = InputNames.formatName(input, changelog.partition());
+                    HandoverState handover = AddedPartitions.getHandover(progress, name);
+                    startOffsets.put(
+                            input, Math.max(handover.endOffset(), StageOffsets.getProcessedOffset(progress, name)));
+                    if (!handover.isFinal()
+                            || (hasHeldInput && !progress.positions().containsKey(topic))) {
+                        sharedInputs.add(input);
+                    }
                 }
             }
             return new Inputs(
                     format,
                     startOffsets,
-                    sharedTopics,
+                    sharedInputs,
                     managedTopics.stream().filter(topics::contains).toList());
         }
     }
 
-    private record Suspect(String inputTopic, long inputOffset, ConsumerRecord<byte[], byte[]> result) {}
+    private record Suspect(TopicPartition input, long inputOffset, ConsumerRecord<byte[], byte[]> result) {}
 
     private final TaskHistory history;
     private final @Nullable Inputs inputs;
 
     /**
-     * The first one of each producer ID and input topic. Another system's producer has no matching one at all. For {@link
-     * Inputs#sharedTopics} it is the last one, which can follow a takeover.
+     * The first one of each producer ID and input partition. Another system's producer has no matching one at all. For {@link
+     * Inputs#sharedInputs} it is the last one, which can follow a takeover.
      */
-    private final Map<Map.Entry<Long, String>, Suspect> suspects = new LinkedHashMap<>();
+    private final Map<Map.Entry<Long, TopicPartition>, Suspect> suspects = new LinkedHashMap<>();
 
     private final long commitOffset;
     private boolean hasSkippedRange;
@@ -94,7 +106,7 @@ public final class NamedResultSearch {
     CompletableFuture<Void> scanTransactions(
             TopicPartition output, OffsetRange range, boolean isBounded, Consumer<Trace> consumer) {
         hasSkippedRange |= !isBounded;
-        Map<TransactionId, Map<String, Suspect>> undecided = new HashMap<>();
+        Map<TransactionId, Map<TopicPartition, Suspect>> undecided = new HashMap<>();
         return history.readTransactions(commitOffset)
                 .thenCompose(tail -> OrphanResultSearch.scanTransactions(
                         history.reader,
@@ -109,13 +121,13 @@ public final class NamedResultSearch {
                         },
                         trace -> {
                             TransactionId id = trace.batches().get(0).getTransactionId();
-                            Map<String, Suspect> found = undecided.remove(id);
+                            Map<TopicPartition, Suspect> found = undecided.remove(id);
                             // The tear check decides a transaction that the changelog has.
                             if (found != null
                                     && trace.isCommitted()
                                     && tail.stream().noneMatch(logged -> logged.id.equals(id))) {
-                                found.forEach((topic, suspect) -> suspects.merge(
-                                        Map.entry(id.producerId(), topic), suspect, this::selectSuspect));
+                                found.forEach((input, suspect) -> suspects.merge(
+                                        Map.entry(id.producerId(), input), suspect, this::selectSuspect));
                             }
                             consumer.accept(trace);
                         }));
@@ -125,14 +137,14 @@ public final class NamedResultSearch {
             Inputs source,
             ConsumerRecord<byte[], byte[]> result,
             TransactionId id,
-            Map<TransactionId, Map<String, Suspect>> undecided) {
+            Map<TransactionId, Map<TopicPartition, Suspect>> undecided) {
         ResultFormat.Origin origin = source.format().parseOrigin(result);
-        if (origin != null && origin.partition() == history.changelog.partition()) {
-            source.startOffsets().forEach((topic, startOffset) -> {
-                if (origin.offset() >= startOffset) {
+        if (origin != null) {
+            source.startOffsets().forEach((input, startOffset) -> {
+                if (origin.partition() == input.partition() && origin.offset() >= startOffset) {
                     undecided
-                            .computeIfAbsent(id, key -> new TreeMap<>())
-                            .merge(topic, new Suspect(topic, origin.offset(), result), this::selectSuspect);
+                            .computeIfAbsent(id, key -> new LinkedHashMap<>())
+                            .merge(input, new Suspect(input, origin.offset(), result), this::selectSuspect);
                 }
             });
         }
@@ -143,20 +155,23 @@ public final class NamedResultSearch {
     }
 
     private boolean isShared(Suspect suspect) {
-        return Objects.requireNonNull(inputs).sharedTopics().contains(suspect.inputTopic());
+        return Objects.requireNonNull(inputs).sharedInputs().contains(suspect.input());
     }
 
     /** Returns whether the scans show that every orphan is another task's. */
     boolean excludesTask() {
-        return inputs != null && inputs.sharedTopics().isEmpty() && !hasSkippedRange && suspects.isEmpty();
+        return inputs != null && inputs.sharedInputs().isEmpty() && !hasSkippedRange && suspects.isEmpty();
     }
 
     /** Gives a scanned result that matches the input record which it names. */
     CompletableFuture<Optional<ConsumerRecord<byte[], byte[]>>> findOrphan() {
         List<ConsumerRecord<byte[], byte[]>> orphans = new ArrayList<>();
-        return findTakeoverOffset()
-                .thenApply(takeoverOffset -> suspects.values().stream()
-                        .filter(suspect -> !isShared(suspect) || suspect.inputOffset() >= takeoverOffset)
+        return findTakeoverOffsets()
+                .thenApply(takeoverOffsets -> suspects.values().stream()
+                        .filter(suspect -> !isShared(suspect)
+                                || suspect.inputOffset()
+                                        >= takeoverOffsets.getOrDefault(
+                                                suspect.input().partition(), Long.MAX_VALUE))
                         .iterator())
                 .thenCompose(remaining -> history.reader.repeatWhile(() -> orphans.isEmpty() && remaining.hasNext()
                         ? compareWithInput(remaining.next(), orphans).thenApply(done -> true)
@@ -164,41 +179,47 @@ public final class NamedResultSearch {
                 .thenApply(done -> orphans.stream().findFirst());
     }
 
-    /** Gives the input offset from which a lost commit can have taken over, or {@link Long#MAX_VALUE}. */
-    private CompletableFuture<Long> findTakeoverOffset() {
-        if (inputs == null || suspects.values().stream().noneMatch(this::isShared)) {
-            return completedFuture(Long.MAX_VALUE);
+    /** Gives, by input partition, the offset from which a lost commit can have taken over. */
+    private CompletableFuture<Map<Integer, Long>> findTakeoverOffsets() {
+        Set<Integer> partitions = new TreeSet<>();
+        suspects.values().stream()
+                .filter(this::isShared)
+                .forEach(suspect -> partitions.add(suspect.input().partition()));
+        if (inputs == null || partitions.isEmpty()) {
+            return completedFuture(Map.of());
         }
         ResultFormat format = inputs.format();
-        Map<String, Long> startOffsets = inputs.startOffsets();
+        Map<TopicPartition, Long> startOffsets = inputs.startOffsets();
         int task = history.changelog.partition();
-        AtomicLong takeoverOffset = new AtomicLong(Long.MAX_VALUE);
+        Map<Integer, Long> offsets = new ConcurrentHashMap<>();
         return EvidenceReader.runAll(inputs.handoverTopics(), topic -> {
                     TopicPartition partition = new TopicPartition(topic, task);
-                    long start = Math.max(0, startOffsets.getOrDefault(topic, 0L));
+                    long start = Math.max(0, startOffsets.getOrDefault(partition, 0L));
                     return history.reader
                             .findEndOffset(partition)
                             .thenCompose(end ->
                                     history.reader.scanPages(partition, start < end ? start : -1, (offset, page) -> {
-                                        OptionalLong found = page.batches().stream()
+                                        page.batches().stream()
                                                 .filter(batch -> !batch.isMarker())
                                                 .flatMap(batch -> page.decodeRecords(batch).stream())
                                                 .filter(record -> record.offset() >= start && record.value() != null)
-                                                .flatMapToLong(
-                                                        record -> format.parseTakeoverOffset(record.value()).stream())
-                                                .findFirst();
-                                        found.ifPresent(takeoverOffset::set);
-                                        return found.isEmpty() && page.nextOffset() < end ? page.nextOffset() : -1;
+                                                .forEach(record -> format.parseTakeoverOffsets(record.value(), task)
+                                                        .forEach(offsets::putIfAbsent));
+                                        return !offsets.keySet().containsAll(partitions) && page.nextOffset() < end
+                                                ? page.nextOffset()
+                                                : -1;
                                     }));
                 })
-                .thenApply(done -> takeoverOffset.get() < Long.MAX_VALUE
-                        ? takeoverOffset.get()
-                        : format.findTakeoverOffset(task).orElse(Long.MAX_VALUE));
+                .thenApply(done -> {
+                    partitions.forEach(partition -> format.findTakeoverOffset(partition)
+                            .ifPresent(offset -> offsets.putIfAbsent(partition, offset)));
+                    return offsets;
+                });
     }
 
     private CompletableFuture<Void> compareWithInput(Suspect suspect, List<ConsumerRecord<byte[], byte[]>> orphans) {
         ResultFormat format = Objects.requireNonNull(inputs).format();
-        TopicPartition input = new TopicPartition(suspect.inputTopic(), history.changelog.partition());
+        TopicPartition input = suspect.input();
         return history.reader
                 .findEndOffset(input)
                 .thenCompose(end -> history.reader.scanPages(

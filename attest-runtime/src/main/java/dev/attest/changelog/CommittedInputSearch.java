@@ -1,6 +1,7 @@
 package dev.attest.changelog;
 
 import dev.attest.control.InputSearch;
+import dev.attest.log.InputNames;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
@@ -67,7 +68,7 @@ public final class CommittedInputSearch implements InputSearch {
         }
         CommitHeader last = search.getLastCommit();
         if (last != null) {
-            inputs.addAll(last.progress().positions().keySet());
+            last.progress().positions().keySet().forEach(name -> inputs.add(InputNames.getTopic(name)));
         }
         return isDone;
     }

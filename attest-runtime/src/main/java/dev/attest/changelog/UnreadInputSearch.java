@@ -2,6 +2,7 @@ package dev.attest.changelog;
 
 import dev.attest.control.InputSearch;
 import dev.attest.log.Cursor;
+import dev.attest.log.InputNames;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -19,6 +20,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +46,11 @@ public final class UnreadInputSearch implements InputSearch {
         this.changelogTopic = changelogTopic;
         this.scheduling = scheduling;
         reader = log.openReader(LogReader.Purpose.CONTROL);
-        description = new Request<>("describe " + inputs, scheduling, () -> log.describeTopics(inputs));
+        description = new Request<>(
+                "describe " + inputs,
+                scheduling,
+                () -> log.describeTopics(Stream.concat(inputs.stream(), Stream.of(changelogTopic))
+                        .toList()));
     }
 
     @Override
@@ -61,6 +67,7 @@ public final class UnreadInputSearch implements InputSearch {
     private boolean startNextCheck() {
         if (partitions == null) {
             partitions = description.getResult().topics().entrySet().stream()
+                    .filter(topic -> !topic.getKey().equals(changelogTopic))
                     .flatMap(topic -> IntStream.range(0, topic.getValue().getPartitionCount())
                             .mapToObj(partition -> new TopicPartition(topic.getKey(), partition)))
                     .iterator();
@@ -70,12 +77,17 @@ public final class UnreadInputSearch implements InputSearch {
         // A reader has one cursor per changelog partition.
         if (input == null
                 || checks.size() == MAX_CONCURRENT_CHECK_COUNT
-                || checks.stream().anyMatch(check -> check.input.partition() == input.partition())) {
+                || checks.stream().anyMatch(check -> getTask(check.input) == getTask(input))) {
             return false;
         }
         next = null;
         checks.add(new PartitionCheck(input));
         return true;
+    }
+
+    private int getTask(TopicPartition input) {
+        LogDescription.Topic changelog = description.getResult().topics().get(changelogTopic);
+        return changelog == null ? input.partition() : input.partition() % changelog.getPartitionCount();
     }
 
     @Override
@@ -94,7 +106,7 @@ public final class UnreadInputSearch implements InputSearch {
         PartitionCheck(TopicPartition input) {
             this.input = input;
             search = new RebuildStartSearch(
-                    new Changelog(new TopicPartition(changelogTopic, input.partition()), log, reader, scheduling), 0);
+                    new Changelog(new TopicPartition(changelogTopic, getTask(input)), log, reader, scheduling), 0);
         }
 
         /** Returns whether the check has ended, and is closed. */
@@ -121,7 +133,11 @@ public final class UnreadInputSearch implements InputSearch {
                     unreadTopics.add(input.topic());
                     return true;
                 }
-                position = last == null ? position : last.progress().positions().getOrDefault(input.topic(), position);
+                position = last == null
+                        ? position
+                        : last.progress()
+                                .positions()
+                                .getOrDefault(InputNames.formatName(input, getTask(input)), position);
                 cursor = reader.openCursor(input, position, scheduling::wake);
                 endOffset = new Request<>("find the end of " + input, scheduling, () -> log.getHighWatermark(input));
             }

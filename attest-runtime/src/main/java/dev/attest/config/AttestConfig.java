@@ -43,6 +43,7 @@ public final class AttestConfig implements KafkaConfig {
     public static final String NUM_STANDBY_REPLICAS = "num.standby.replicas";
     public static final String COMMIT_INTERVAL_MS = "commit.interval.ms";
     public static final String REPLICATION_FACTOR = "replication.factor";
+    public static final String TASK_COUNT = "task.count";
     public static final String PROCESSING_GUARANTEE = "processing.guarantee";
     public static final String WORKER_NAME = "worker.name";
     public static final String WORKER_ZONE = "worker.zone";
@@ -114,6 +115,13 @@ public final class AttestConfig implements KafkaConfig {
                     between(-1, Short.MAX_VALUE),
                     MEDIUM,
                     "Replicas of new internal topics. -1 takes the number from the first output topic.")
+            .define(
+                    TASK_COUNT,
+                    INT,
+                    0,
+                    atLeast(0),
+                    LOW,
+                    "The tasks of a new application. It must divide the partition count of each input. 0 takes that count.")
             .define(
                     PROCESSING_GUARANTEE,
                     STRING,
@@ -350,6 +358,11 @@ public final class AttestConfig implements KafkaConfig {
     @Override
     public int getReplicationFactor() {
         return values.getInt(REPLICATION_FACTOR);
+    }
+
+    @Override
+    public int getTaskCount() {
+        return values.getInt(TASK_COUNT);
     }
 
     public WorkerSettings getWorkerSettings() {

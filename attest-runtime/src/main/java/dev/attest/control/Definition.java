@@ -65,6 +65,10 @@ public record Definition(
         return topics.getOrDefault(topic, TopicRole.OUTPUT) != TopicRole.OUTPUT;
     }
 
+    public boolean isOnlyInput(String topic) {
+        return topics.get(topic) == TopicRole.INPUT;
+    }
+
     boolean isOnlyOutput(String topic) {
         return topics.get(topic) == TopicRole.OUTPUT;
     }

@@ -172,9 +172,18 @@ final class ExistingResultSearch {
     private CompletableFuture<Optional<String>> compareWithInput(ResultFormat format, Sample sample, String topic) {
         ConsumerRecord<byte[], byte[]> result = sample.record();
         ResultFormat.Origin origin = format.findOrigin(result, sample.isTransactional());
-        if (origin == null || origin.partition() >= getPartitionCount(topic)) {
+        if (origin == null) {
             return NOT_FOUND;
         }
+        // The identity has an input's task count, which the partition count can exceed.
+        return origin.partition() < getPartitionCount(topic)
+                ? compareWithRecord(format, result, topic, origin)
+                : log.hasMorePartitions(topic, origin.partition())
+                        .thenCompose(exists -> exists ? compareWithRecord(format, result, topic, origin) : NOT_FOUND);
+    }
+
+    private CompletableFuture<Optional<String>> compareWithRecord(
+            ResultFormat format, ConsumerRecord<byte[], byte[]> result, String topic, ResultFormat.Origin origin) {
         TopicPartition input = new TopicPartition(topic, origin.partition());
         return readPage(input, origin.offset())
                 .thenApply(page -> page.batches().stream()

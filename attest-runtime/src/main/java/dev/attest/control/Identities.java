@@ -5,6 +5,7 @@ import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.log.LogDescription;
 import dev.attest.log.Topics;
 import dev.attest.store.StoreDefinition;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -49,13 +50,39 @@ public final class Identities {
         return new Identity(actual.clusterId(), topics, actual.stores());
     }
 
+    /**
+     * Returns {@code actual} with the count that an operator has accepted for each input that has a multiple of the task count,
+     * or else with the task count. {@link InputGrowth} judges the further partitions.
+     */
+    static Identity ignoreInputGrowth(
+            Identity actual, List<Identity> identities, String changelog, Predicate<String> isSourceInput) {
+        PinnedTopic tasks = actual.topics().get(changelog);
+        SortedMap<String, PinnedTopic> topics = new TreeMap<>(actual.topics());
+        topics.replaceAll((name, topic) -> {
+            if (tasks == null || !isSourceInput.test(name) || topic.partitionCount() % tasks.partitionCount() != 0) {
+                return topic;
+            }
+            return identities.stream()
+                    .flatMap(identity -> Stream.ofNullable(identity.topics().get(name)))
+                    .filter(pinned -> pinned.id().equals(topic.id()))
+                    .min(Comparator.comparingInt(PinnedTopic::partitionCount))
+                    .orElse(new PinnedTopic(topic.id(), tasks.partitionCount()));
+        });
+        return new Identity(actual.clusterId(), topics, actual.stores());
+    }
+
     /** Returns the identity of the described topics without stores, for a tool that takes the roles from {@code control}. */
     public static Identity createLogIdentity(Topics topics, LogDescription description, ControlView control) {
         Agreement agreement = control.getAgreement();
-        return ignoreOutputGrowth(
+        Identity described = ignoreOutputGrowth(
                 createIdentity(topics, description, List.of()),
                 control.getIdentities(),
                 topic -> agreement != null && agreement.getDefinition().isOnlyOutput(topic));
+        return ignoreInputGrowth(
+                described,
+                control.getIdentities(),
+                topics.getChangelog(),
+                topic -> agreement != null && agreement.getDefinition().isOnlyInput(topic));
     }
 
     /** Returns how the log differs from {@code pinned} in the topics that both name, or null. */

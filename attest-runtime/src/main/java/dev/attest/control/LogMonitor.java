@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord.Identity;
 import dev.attest.log.Log;
@@ -35,10 +36,12 @@ public final class LogMonitor implements AutoCloseable {
     private final FeatureLevel minLevel;
     private final IdentityRegistration registration;
     private final StateFlagWriter stateFlagWriter;
+    private final InputCountWatch inputCounts;
     private final AtomicLong requestedTicket = new AtomicLong(1);
     private volatile long checkedTicket;
     private volatile @Nullable LogDescription description;
     private volatile @Nullable String fault;
+    private @Nullable String growthFault;
     private volatile long faultSinceMs = Long.MAX_VALUE;
     private volatile boolean isStarted;
     private volatile boolean isAwaitingAgreement;
@@ -47,6 +50,8 @@ public final class LogMonitor implements AutoCloseable {
     private @Nullable Identity actual;
     private @Nullable String settingsFault;
     private @Nullable String topicsFault;
+
+    private boolean isGrowthJudged;
     private boolean hasReadControl;
     private List<Identity> comparedIdentities = List.of();
     private CompletableFuture<?> heartbeatTopicCreation = CompletableFuture.completedFuture(null);
@@ -69,6 +74,7 @@ public final class LogMonitor implements AutoCloseable {
         minLevel = context.minLevel();
         registration = new IdentityRegistration(log, program, control, scheduling, context);
         stateFlagWriter = new StateFlagWriter(log, scheduling);
+        inputCounts = new InputCountWatch(log, scheduling, this::requestCheck);
         lastCheckMs = scheduling.getNowMs();
     }
 
@@ -112,11 +118,23 @@ public final class LogMonitor implements AutoCloseable {
                 getDescription().topics().get(program.getTopics().getChangelog()));
     }
 
-    /** Returns the partition count that {@code topic} had when the application first used it. Requires {@link #isStarted}. */
+    /**
+     * Returns the partition count that an output had when the application first used it, or up to which an input needs no
+     * {@link InputGrowth} check. Requires {@link #isStarted}.
+     */
     public int getPinnedPartitionCount(String topic) {
         Identity described = Identities.createIdentity(program.getTopics(), getDescription(), List.of());
-        return Objects.requireNonNull(ignoreOutputGrowth(described).topics().get(topic))
+        return Objects.requireNonNull(ignoreGrowth(described).topics().get(topic))
                 .partitionCount();
+    }
+
+    /** Returns whether the control topic already has a revocation of each partitioner for {@code task}. */
+    public boolean hasRevokedAllPartitioners(int task) {
+        return Partitioner.HASHES.stream().allMatch(hash -> control.isPartitionerRevoked(task, hash));
+    }
+
+    public InputCountWatch getInputCounts() {
+        return inputCounts;
     }
 
     /** Returns whether this worker must get no task, because it cannot run under the agreed definition. */
@@ -151,6 +169,9 @@ public final class LogMonitor implements AutoCloseable {
     public boolean poll() {
         Agreement previousAgreement = registration.getRunnableAgreement();
         startDueChecks();
+        if (fault == null) {
+            inputCounts.poll();
+        }
         if (settingsRequest != null && settingsRequest.poll()) {
             List<String> findings = settingsRequest.getResult();
             settingsFault = findings.isEmpty() ? null : String.join("; ", findings);
@@ -181,8 +202,20 @@ public final class LogMonitor implements AutoCloseable {
             // A barrier that preceded the first identity record would look like a lost control topic.
             newFault = Objects.requireNonNullElse(fault, "this worker's identity is not registered yet");
         }
-        boolean hasChanged =
-                publishFault(newFault) || !Objects.equals(previousAgreement, registration.getRunnableAgreement());
+        boolean hasGrown = false;
+        if (newFault == null && isRegistered) {
+
+            if (!isGrowthJudged) {
+                isGrowthJudged = true;
+                growthFault = findGrowthFault();
+                hasGrown = growthFault == null
+                        && inputCounts.admitCounts(program.getTopics(), getDescription(), getFeatureLevel());
+            }
+            newFault = growthFault;
+        }
+        boolean hasChanged = publishFault(newFault)
+                || hasGrown
+                || !Objects.equals(previousAgreement, registration.getRunnableAgreement());
         isAwaitingAgreement = registration.isAdmitted() && registration.getRunnableAgreement() == null;
         faultSinceMs = getFault() == null ? Long.MAX_VALUE : Math.min(faultSinceMs, scheduling.getNowMs());
         if (isRegistered && topicsRequest == null && checkedTicket < startedTicket) {
@@ -235,6 +268,7 @@ public final class LogMonitor implements AutoCloseable {
         topicsFault =
                 missing.isEmpty() ? findUnevenInput(latest) : "topic " + String.join(", ", missing) + " does not exist";
         description = missing.isEmpty() ? latest : description;
+        isGrowthJudged = false;
         if (topicsFault == null) {
             actual = Identities.createIdentity(program.getTopics(), latest, program.getStores());
         } else {
@@ -257,19 +291,46 @@ public final class LogMonitor implements AutoCloseable {
         Function<String, Integer> countPartitions =
                 topic -> Objects.requireNonNull(latest.topics().get(topic)).getPartitionCount();
         int taskCount = countPartitions.apply(program.getTopics().getChangelog());
-        return program.getTopics().inputs().stream()
-                .filter(input -> countPartitions.apply(input) != taskCount)
-                .findFirst()
-                .map(input -> "input " + input + " has " + countPartitions.apply(input)
-                        + " partitions, but the application has " + taskCount
-                        + " tasks, so keys can have moved away from their state. Run 'attest recover' for the options")
-                .orElse(null);
+        List<String> sourceInputs = program.getTopics().listSourceInputs();
+        for (String input : program.getTopics().inputs()) {
+            int count = countPartitions.apply(input);
+            if (count % taskCount != 0 && sourceInputs.contains(input)) {
+                return InputGrowth.findUnevenCount(input, count, taskCount);
+            }
+            if (count != taskCount && !sourceInputs.contains(input)) {
+                return "input " + input + " has " + count + " partitions, but the application has " + taskCount
+                        + " tasks, and writes that topic itself. Run 'attest recover' for the options";
+            }
+        }
+        return null;
+    }
+
+    /** Returns why the tasks may not read the added partitions of an input, or null. */
+    private @Nullable String findGrowthFault() {
+        int taskCount = getChangelog().getPartitionCount();
+        for (String input : program.getTopics().listSourceInputs()) {
+            LogDescription.Topic topic =
+                    Objects.requireNonNull(getDescription().topics().get(input));
+            if (topic.getPartitionCount() == taskCount) {
+                continue;
+            }
+            String prefix = InputGrowth.describeGrowth(input, topic.getPartitionCount(), taskCount);
+            String objection = program.requiresDeterminism()
+                    ? prefix
+                            + "the application requires determinism, and the order in which a task merges its partitions"
+                            + " depends on when their records arrive"
+                    : InputGrowth.findObjection(input, topic, taskCount, control);
+            if (objection != null && topic.getPartitionCount() > getPinnedPartitionCount(input)) {
+                return objection + ". " + InputGrowth.ACCEPTANCE_ADVICE;
+            }
+        }
+        return null;
     }
 
     private void compareIdentities() {
         comparedIdentities = control.getIdentities();
         if (actual != null) {
-            Identity current = ignoreOutputGrowth(actual);
+            Identity current = ignoreGrowth(actual);
             actual = current;
             topicsFault = Stream.concat(comparedIdentities.stream(), Stream.ofNullable(registration.getRegistered()))
                     .map(pinned -> Identities.findLogChange(pinned, current))
@@ -280,12 +341,18 @@ public final class LogMonitor implements AutoCloseable {
         }
     }
 
-    private Identity ignoreOutputGrowth(Identity described) {
+    private Identity ignoreGrowth(Identity described) {
         Topics topics = program.getTopics();
-        return Identities.ignoreOutputGrowth(
-                described,
-                control.getIdentities(),
-                topic -> topics.outputs().contains(topic) && !topics.inputs().contains(topic));
+        List<Identity> identities = control.getIdentities();
+        return Identities.ignoreInputGrowth(
+                Identities.ignoreOutputGrowth(
+                        described,
+                        identities,
+                        topic -> topics.outputs().contains(topic)
+                                && !topics.inputs().contains(topic)),
+                identities,
+                topics.getChangelog(),
+                topics.listSourceInputs()::contains);
     }
 
     @Override

@@ -2,7 +2,9 @@ package dev.attest.control;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
@@ -15,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pattern has the groups {@code partition} and {@code offset}, and the optional group {@code id}
  * @param idParser gives that ID of an input's value, or null
- * @param takeoverParser implements {@link #parseTakeoverOffset}
+ * @param takeoverParser implements {@link #parseTakeoverOffsets}
  * @param startOffsets those of a takeover by partition, or null. The old system's results are those of earlier records, and those
  *     outside transactions
  */
 public record PatternResultFormat(
         Pattern pattern,
         Function<byte[], @Nullable String> idParser,
-        Function<byte[], OptionalLong> takeoverParser,
+        BiFunction<byte[], Integer, Map<Integer, Long>> takeoverParser,
         @Nullable IntToLongFunction startOffsets)
         implements ResultFormat {
     @Override
@@ -47,8 +49,8 @@ public record PatternResultFormat(
     }
 
     @Override
-    public OptionalLong parseTakeoverOffset(byte[] value) {
-        return takeoverParser.apply(value);
+    public Map<Integer, Long> parseTakeoverOffsets(byte[] value, int task) {
+        return takeoverParser.apply(value, task);
     }
 
     @Override

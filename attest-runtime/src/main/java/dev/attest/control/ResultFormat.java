@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import java.util.Map;
 import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,8 @@ public interface ResultFormat {
     /** Returns whether {@code result} belongs to {@code input}, which is the record at its origin. */
     boolean isResultOf(ConsumerRecord<byte[], byte[]> result, ConsumerRecord<byte[], byte[]> input);
 
-    /** Returns the input offset from which {@code value}, of a managed input, makes the task write the results, if it does. */
-    OptionalLong parseTakeoverOffset(byte[] value);
+    /** Returns, by input partition, the offset from which {@code value}, of a managed input, makes {@code task} write the results. */
+    Map<Integer, Long> parseTakeoverOffsets(byte[] value, int task);
 
     /** Returns the same offset of {@code partition} if the worker itself takes over from another system. */
     OptionalLong findTakeoverOffset(int partition);

@@ -6,6 +6,7 @@ import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
+import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.Execution;
@@ -116,6 +117,11 @@ public final class ApplicationProgram implements Program {
     }
 
     @Override
+    public boolean requiresDeterminism() {
+        return application.eventTime().requiresDeterminism();
+    }
+
+    @Override
     public Topics getTopics() {
         return topics;
     }
@@ -186,7 +192,10 @@ public final class ApplicationProgram implements Program {
             String topic = input.topic().resolveName(topics.applicationId());
             if (commit != null
                     && input.findMaterializedStore() != null
-                    && TableLoad.isIncomplete(commit.header().progress(), topic)) {
+                    && commit.header().progress().positions().keySet().stream()
+                            .filter(name -> InputNames.getTopic(name).equals(topic))
+                            .anyMatch(name ->
+                                    TableLoad.isIncomplete(commit.header().progress(), name))) {
                 throw new IllegalStateException("the table of topic " + topic + " is being loaded again");
             }
         }

@@ -37,7 +37,7 @@ final class Callers {
                 .map(EventTimeState::nameStore)
                 .toList();
         List<InputRunner<?, ?>> sortedInputs = sortInputs(inputs);
-        for (int index = 0; index < inputs.size(); index++) {
+        for (int index = 0; index < sortedInputs.size(); index++) {
             InputRunner<?, ?> input = sortedInputs.get(index);
             NodeClock clock = getClock(EventTimeState.nameTopic(input.getTopic()));
             if (input.getChecks().isRepartitionStage()) {
@@ -69,9 +69,10 @@ final class Callers {
         stages.forEach(stage -> findMaterializedNode(stage).ifPresent(tables::remove));
     }
 
-    /** Sorts {@code inputs} by {@link OrderKey#callerIndex}. The merged sources come first, so that other calls see the rows of their own time. */
+    /** Sorts the first runner of each input by {@link OrderKey#callerIndex}. The merged sources come first, so that other calls see the rows of their own time. */
     static List<InputRunner<?, ?>> sortInputs(List<InputRunner<?, ?>> inputs) {
         return inputs.stream()
+                .filter(input -> !input.isAdded())
                 .sorted(Comparator.comparing(input ->
                         input.getMode() != InputMode.MERGED || input.getChecks().isRepartitionStage()))
                 .toList();

@@ -68,8 +68,9 @@ public final class DeadLetters {
 
     /** Returns whether the error headers of {@code copy} name {@code record}. */
     public static boolean isCopyOf(ConsumerRecord<byte[], byte[]> copy, RecordId record) {
-        return hasHeader(copy, "topic", record.source())
-                && hasHeader(copy, "partition", Integer.toString(record.partition()))
+        return hasHeader(copy, "topic", record.getInput().topic())
+                && hasHeader(
+                        copy, "partition", Integer.toString(record.getInput().partition()))
                 && hasHeader(copy, "offset", Long.toString(record.position()));
     }
 

@@ -161,6 +161,6 @@ final class GapCheck {
         return new PositionLostException(InputGaps.describeGap(queue.getPartition()) + "at or after offset "
                         + gaps.getStartOffset() + ", and " + call + " reads a row that one of them can have replaced. "
                         + TableFreshness.INCOMPLETE_ADVICE + ". " + TableFreshness.LAG_ADVICE)
-                .setInputTopic(input.getTopic());
+                .setInputTopic(input.getName());
     }
 }

@@ -44,7 +44,7 @@ final class GapChecks implements AccessScope.StoreListener {
     /** Makes the check of {@code source} follow the times of its readers. */
     void setVersions(SourceCaller source, VersionedTable versions) {
         checks.stream()
-                .filter(check -> check.getInput().equals(source.getRunner()))
+                .filter(check -> source.listRunners().contains(check.getInput()))
                 .forEach(check -> check.setVersions(versions, source));
     }
 
@@ -99,7 +99,7 @@ final class GapChecks implements AccessScope.StoreListener {
         InputProgress saved = progress.withAttributes(attributes);
         for (GapCheck check : checks) {
             if (check.getInput().getBinding().findMaterializedStore() == null) {
-                saved = TableLoad.setAccepted(saved, check.getInput().getTopic(), false);
+                saved = TableLoad.setAccepted(saved, check.getInput().getName(), false);
             }
         }
         return saved;

@@ -40,7 +40,7 @@ final class IdleFloors {
                 .toMillis();
         idleTime = application.maxIdleDelay() == null
                 ? null
-                : new IdleTime(application.maxIdleDelay(), List.of(), time, context);
+                : new IdleTime(application.maxIdleDelay(), List.of(), null, time, context);
         queries = context.queries();
         clock = context.clock();
     }

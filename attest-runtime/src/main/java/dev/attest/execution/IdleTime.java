@@ -19,10 +19,14 @@ final class IdleTime {
     /** Limits the requests of a task with dense timers. */
     private static final long MIN_CHECK_INTERVAL_MS = 250;
 
-    private record Check(long brokerTimeMs, List<Request<Long>> endOffsets) {}
+    private record Check(
+            long brokerTimeMs,
+            List<Request<Long>> endOffsets,
+            @Nullable Request<Boolean> probe) {}
 
     private final long maxDelayMs;
     private final List<InputQueue> queues;
+    private final @Nullable InputLayout layout;
     private final TaskTime time;
     private final LogQueries queries;
     private final Clock clock;
@@ -33,9 +37,16 @@ final class IdleTime {
     private @Nullable Check check;
     private long nextCheckMs = Long.MIN_VALUE;
 
-    IdleTime(Duration maxDelay, List<InputQueue> queues, TaskTime time, ExecutionContext context) {
+    /** {@code layout} is that of {@code queues}, or null if there are none. */
+    IdleTime(
+            Duration maxDelay,
+            List<InputQueue> queues,
+            @Nullable InputLayout layout,
+            TaskTime time,
+            ExecutionContext context) {
         maxDelayMs = maxDelay.toMillis();
         this.queues = queues;
+        this.layout = layout;
         this.time = time;
         queries = context.queries();
         clock = context.clock();
@@ -53,10 +64,13 @@ final class IdleTime {
                         brokerTimeMs,
                         queues.stream()
                                 .map(queue -> queue.requestEndOffset(null))
-                                .toList());
+                                .toList(),
+                        layout == null ? null : layout.requestProbe());
             }
         }
-        if (check == null || !hasReachedEnds(check.endOffsets())) {
+        if (check == null
+                || !hasReachedEnds(check.endOffsets())
+                || (check.probe() != null && !check.probe().poll())) {
             return NONE;
         }
         long timeMs =

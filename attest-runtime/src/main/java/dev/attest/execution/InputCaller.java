@@ -1,17 +1,32 @@
 package dev.attest.execution;
 
 import dev.attest.program.EventTimeState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A caller whose calls are those of an input's processor. */
 abstract class InputCaller extends Caller {
-    private final InputRunner<?, ?> runner;
-    private final MergeGroup gates;
+    private final Map<InputRunner<?, ?>, MergeGroup> gatesByRunner = new HashMap<>();
+    private final List<InputRunner<?, ?>> inputs;
+
+    private InputRunner<?, ?> runner;
+    private MergeGroup gates;
 
     InputCaller(InputRunner<?, ?> runner, int index, List<InputRunner<?, ?>> inputs, NodeClock clock) {
         super(EventTimeState.nameTopic(runner.getTopic()), index, clock);
         this.runner = runner;
+        this.inputs = inputs;
         gates = new MergeGroup(List.of(runner), inputs);
+        gatesByRunner.put(runner, gates);
+    }
+
+    /** Makes the first record of {@code partition}, which belongs to the same input, the head. */
+    final void selectRunner(InputRunner<?, ?> partition) {
+        if (!partition.equals(runner)) {
+            runner = partition;
+            gates = gatesByRunner.computeIfAbsent(partition, absent -> new MergeGroup(List.of(absent), inputs));
+        }
     }
 
     /** Follows the call of the head. */
@@ -26,6 +41,7 @@ abstract class InputCaller extends Caller {
         return gates.isReplayActive();
     }
 
+    /** Returns the runner of the partition that has the head, or had the latest one. */
     final InputRunner<?, ?> getRunner() {
         return runner;
     }

@@ -5,7 +5,6 @@ import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.LogQueries;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
@@ -15,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class InputChecks {
     private static final Deserializer<byte[]> BYTES = new ByteArrayDeserializer();
 
+    private final InputLayout layout;
+    private final InputPartitions partitions;
     private final InputQueue queue;
     private final boolean isUntimed;
     private final boolean isRepartitionStage;
@@ -25,18 +26,25 @@ final class InputChecks {
     private final CoveringRequest<Boolean> partitionCount;
     private final CoveringRequest<Boolean> settings;
     private final @Nullable ResizeGate resizeGate;
+    private final @Nullable BacklogGate backlogGate;
+
+    private @Nullable String misrouting;
 
     /** Timestamps up to this are valid, as of an earlier reading of the brokers' clock. */
     private long timestampLimitMs;
 
+    /** {@code resizeGate} is null if the keys need no check. */
     InputChecks(
             Application application,
             Application.InputBinding<?, ?> binding,
-            String topic,
+            InputLayout layout,
             InputQueue queue,
+            @Nullable ResizeGate resizeGate,
             TaskTime time,
-            ExecutionContext context,
-            int taskCount) {
+            ExecutionContext context) {
+        this.resizeGate = resizeGate;
+        this.layout = layout;
+        partitions = layout.getPartitions(queue.getPartition().topic());
         this.queue = queue;
         this.time = time;
         isUntimed = binding.mode() == InputMode.UNTIMED;
@@ -46,19 +54,21 @@ final class InputChecks {
         brokerTime = new CoveringRequest<>(queue, "the brokers' clock", queries::requestBrokerTimeMs);
         partitionCount = new CoveringRequest<>(
                 queue,
-                "a confirmation that topic " + topic + " still has " + taskCount + " partitions",
-                () -> context.queries().confirmPartitionCount(topic, taskCount));
+                "a confirmation that topic " + partitions.getTopic() + " still has " + partitions.getPartitionCount()
+                        + " partitions",
+                () -> queries.confirmPartitionCount(partitions.getTopic(), partitions.getPartitionCount()));
         settings = new CoveringRequest<>(queue, "the settings of the output topics", queries::refreshDescription);
-        // No key moves to a lone partition 0, and the application writes its managed topics by their pinned count.
-        if (application.partitionCheck() == null
-                && taskCount > 1
-                && !binding.topic().isManaged()) {
-            var evidence = new PartitionerEvidence("partitioner:" + topic, context.partition(), taskCount);
-            evidence.loadAttribute(context.progress().attributes());
-            resizeGate = new ResizeGate(queue, partitionCount, evidence);
-        } else {
-            resizeGate = null;
-        }
+        backlogGate =
+                isRepartitionStage || binding.topic().isManaged() ? null : new BacklogGate(queue, layout, context);
+    }
+
+    /** Returns the checks of the same input for {@code buffered}, which holds records of a stage. */
+    InputChecks createBufferedChecks(
+            Application application,
+            Application.InputBinding<?, ?> binding,
+            InputQueue buffered,
+            ExecutionContext context) {
+        return new InputChecks(application, binding, layout, buffered, resizeGate, time, context);
     }
 
     /**
@@ -68,14 +78,14 @@ final class InputChecks {
      */
     void beginFirstRecord() {
         if (resizeGate != null) {
-            resizeGate.checkFirstRecord();
+            misrouting = resizeGate.checkFirstRecord(queue, partitionCount);
         }
         long timestampMs = queue.getFirstTimestampMs();
         if (isInvalid(timestampMs)) {
             time.beginRecordWithInvalidTimestamp(isUntimed, brokerTime.requireAnswer());
             return;
         }
-        checkJump(timestampMs);
+        admitTimestamp(timestampMs);
         if (isUntimed) {
             time.beginUntimedRecord(timestampMs);
         } else {
@@ -102,7 +112,7 @@ final class InputChecks {
         if (isInvalid(timestampMs)) {
             return Long.MIN_VALUE;
         }
-        checkJump(timestampMs);
+        admitTimestamp(timestampMs);
         return timestampMs;
     }
 
@@ -133,15 +143,32 @@ final class InputChecks {
         return timeMs;
     }
 
+    /** Returns why the record of the latest {@link #beginFirstRecord} belongs to another task, or null. */
+    @Nullable
+    String getMisrouting() {
+        return misrouting;
+    }
+
+    InputLayout getLayout() {
+        return layout;
+    }
+
+    InputPartitions getPartitions() {
+        return partitions;
+    }
+
     /** Returns a reading that is newer than the first record, or throws {@link PendingAnswerException}. */
     long requireBrokerTimeMs() {
         return brokerTime.requireAnswer();
     }
 
-    private void checkJump(long timestampMs) {
+    private void admitTimestamp(long timestampMs) {
         if (jumps.isDisputed(timestampMs)) {
             brokerTime.discardAnswer();
             throw jumps.createWait(timestampMs);
+        }
+        if (backlogGate != null) {
+            backlogGate.checkTimestamp(timestampMs);
         }
     }
 
@@ -165,12 +192,6 @@ final class InputChecks {
 
     CoveringRequest<Boolean> getSettingsRefresh() {
         return settings;
-    }
-
-    void saveAttributes(Map<String, String> attributes) {
-        if (resizeGate != null) {
-            resizeGate.saveAttributes(attributes);
-        }
     }
 
     /** A reading of any age can prove a timestamp valid. Only one that is newer than the record can prove it invalid. */

@@ -7,12 +7,14 @@ import dev.attest.log.CoalescingCursor;
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
 import dev.attest.log.InputGaps;
+import dev.attest.log.InputNames;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
@@ -23,6 +25,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private static final int NO_EPOCH = -1;
 
     private final TopicPartition partition;
+    private final String name;
     private final ExecutionContext context;
     private final @Nullable TableFreshness freshness;
     private final boolean isMerged;
@@ -44,30 +47,41 @@ final class InputQueue implements Handover, AutoCloseable {
     private long blockedOffset = -1;
     private long blockedSinceMs;
 
-    InputQueue(String topic, Application.InputBinding<?, ?> binding, boolean isMerged, ExecutionContext context) {
+    InputQueue(
+            TopicPartition partition,
+            Application.InputBinding<?, ?> binding,
+            boolean isMerged,
+            ExecutionContext context) {
+        this.partition = partition;
         this.isMerged = isMerged;
-        batchStart =
-                context.progress().positions().getOrDefault(topic, new InputPosition(LogReader.EARLIEST, NO_EPOCH));
+        this.context = context;
+        name = InputNames.formatName(partition, context.partition());
+        InputProgress progress = context.progress();
+        handover = AddedPartitions.getHandover(progress, name);
+        if (binding.mode() == InputMode.HELD
+                && handover.equals(HandoverState.NONE)
+                && !progress.positions().containsKey(name)
+                && !progress.positions().containsKey(partition.topic())) {
+            handover = HandoverState.HELD;
+        }
+        hasHandoverChanged = !handover.equals(HandoverState.fromProgress(progress, name));
+        batchStart = progress.positions()
+                .getOrDefault(
+                        name,
+                        new InputPosition(
+                                AddedPartitions.startsAtZero(progress, name) ? 0 : LogReader.EARLIEST, NO_EPOCH));
         batchEnd = batchStart;
         markedOffset = batchStart.offset();
-        this.context = context;
-        partition = new TopicPartition(topic, context.partition());
         freshness = binding.isTable()
                 ? new TableFreshness(partition, context, binding.findMaterializedStore() != null)
                 : null;
-        handover = HandoverState.fromProgress(context.progress(), topic);
-        if (binding.mode() == InputMode.HELD
-                && batchStart.offset() == LogReader.EARLIEST
-                && handover.equals(HandoverState.NONE)) {
-            handover = HandoverState.HELD;
-            hasHandoverChanged = true;
-        }
         cursor = handover.equals(HandoverState.HELD) ? new HeldCursor(() -> 0) : openCursor();
     }
 
     /** Creates a queue for records that were taken from {@code fetched} earlier. See {@link #setRecords}. */
     InputQueue(InputQueue fetched) {
         partition = fetched.partition;
+        name = fetched.name;
         context = fetched.context;
         freshness = null;
         isMerged = false;
@@ -93,6 +107,11 @@ final class InputQueue implements Handover, AutoCloseable {
         return partition;
     }
 
+    /** Returns the partition's name in the task's commits; see {@link InputNames}. */
+    String getName() {
+        return name;
+    }
+
     private Cursor openCursor() {
         Cursor fetched = freshness != null
                 ? new TableCursor(partition, batchStart, freshness, context)
@@ -102,7 +121,7 @@ final class InputQueue implements Handover, AutoCloseable {
                                 .openGaplessCursor(
                                         partition,
                                         batchEnd,
-                                        InputGaps.getFirstRequiredOffset(context.progress(), partition.topic()),
+                                        InputGaps.getFirstRequiredOffset(context.progress(), name),
                                         context.wakeup());
         if (isMerged) {
             fetched.markMerged();
@@ -176,11 +195,14 @@ final class InputQueue implements Handover, AutoCloseable {
         return replayedResults == null ? null : replayedResults.getExpectation();
     }
 
-    ReplayExpectation.TimeBounds getReplayBounds() {
+    /** Returns whether the next offset is among those that {@link #getExpectation} covers. */
+    boolean isReplayingExpectation() {
         ReplayExpectation expectation = getExpectation();
-        return expectation != null && isReplayingBelow(expectation.endOffset())
-                ? expectation.order().timeBounds()
-                : ReplayExpectation.TimeBounds.NONE;
+        return expectation != null && isReplayingBelow(expectation.endOffset());
+    }
+
+    ReplayOrder readReplayOrder() {
+        return ReplayOrder.fromProgress(context.progress());
     }
 
     void removeExpectation() {
@@ -224,7 +246,10 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     void saveAttributes(Map<String, String> attributes) {
-        handover.saveAttribute(partition.topic(), attributes);
+        handover.saveAttribute(name, attributes);
+        if (partition.partition() != context.partition()) {
+            AddedPartitions.saveAttribute(name, getPosition().offset() == LogReader.EARLIEST, attributes);
+        }
         if (replayedResults != null) {
             replayedResults.saveAttributes(handover, attributes);
         }
@@ -257,7 +282,7 @@ final class InputQueue implements Handover, AutoCloseable {
         try {
             return inputCursor.poll();
         } catch (PositionLostException e) {
-            throw e.setInputTopic(getPartition().topic());
+            throw e.setInputTopic(name);
         }
     }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Passes one input's records to its processor. A group of records is deserialized and prefetched ahead of that. */
+/** Passes one input partition's records to its processor. A group of records is deserialized and prefetched ahead of that. */
 final class InputRunner<K, V> {
     private static final Logger LOGGER = LoggerFactory.getLogger(InputRunner.class);
     static final int MAX_GROUP_RECORDS = 512;
@@ -40,6 +40,7 @@ final class InputRunner<K, V> {
 
     private final Application.InputBinding<K, V> binding;
     private final String topic;
+    private final int partition;
     private final InputQueue queue;
     private final InputChecks checks;
     private final TaskScope scope;
@@ -47,8 +48,15 @@ final class InputRunner<K, V> {
     /** For each of the queue's first records, its {@link InputRecord}, {@link Removal}, {@link Throwable} or {@link #DEFERRED}. */
     private ArrayDeque<Object> prepared = new ArrayDeque<>();
 
-    private @Nullable Processor<K, V> processor;
-    private boolean isPriorityDeclined;
+    /** What the runners of all partitions of one input share. */
+    private static final class SharedProcessor<K, V> {
+        @Nullable
+        Processor<K, V> instance;
+
+        boolean isPriorityDeclined;
+    }
+
+    private final SharedProcessor<K, V> processor;
 
     /** The offset of the record that user code is called with, or -1. Not volatile, since it changes for each record. */
     private long callOffset = -1;
@@ -60,13 +68,24 @@ final class InputRunner<K, V> {
 
     InputRunner(
             Application.InputBinding<K, V> binding,
-            String topic,
             InputQueue queue,
             InputChecks checks,
             TaskScope scope,
             @Nullable DeadLetters deadLetters) {
+        this(binding, queue, checks, scope, deadLetters, new SharedProcessor<>());
+    }
+
+    private InputRunner(
+            Application.InputBinding<K, V> binding,
+            InputQueue queue,
+            InputChecks checks,
+            TaskScope scope,
+            @Nullable DeadLetters deadLetters,
+            SharedProcessor<K, V> processor) {
         this.binding = binding;
-        this.topic = topic;
+        this.processor = processor;
+        topic = queue.getPartition().topic();
+        partition = queue.getPartition().partition();
         this.queue = queue;
         this.checks = checks;
         this.scope = scope;
@@ -76,9 +95,13 @@ final class InputRunner<K, V> {
     /** Returns a runner of the same input for the records of a {@link StageInput}. */
     InputRunner<K, V> createBufferedRunner(Application application, ExecutionContext context) {
         InputQueue buffered = new InputQueue(queue);
-        var bufferedChecks =
-                new InputChecks(application, binding, topic, buffered, scope.getTime(), context, scope.getTaskCount());
-        return new InputRunner<>(binding, topic, buffered, bufferedChecks, scope, deadLetters);
+        var bufferedChecks = checks.createBufferedChecks(application, binding, buffered, context);
+        return new InputRunner<>(binding, buffered, bufferedChecks, scope, deadLetters);
+    }
+
+    /** Returns a runner for an added partition of the same input, which calls the same processor. */
+    InputRunner<K, V> createAddedRunner(InputQueue addedQueue, InputChecks addedChecks) {
+        return new InputRunner<>(binding, addedQueue, addedChecks, scope, deadLetters, processor);
     }
 
     Application.InputBinding<K, V> getBinding() {
@@ -87,6 +110,16 @@ final class InputRunner<K, V> {
 
     String getTopic() {
         return topic;
+    }
+
+    /** See {@link InputQueue#getName}. */
+    String getName() {
+        return queue.getName();
+    }
+
+    /** Returns whether the partition has another number than the task. */
+    boolean isAdded() {
+        return partition != scope.getPartition();
     }
 
     InputMode getMode() {
@@ -155,7 +188,8 @@ final class InputRunner<K, V> {
         }
         Throwable failure = null;
         if (outcome instanceof InputRecord<?, ?> record) {
-            failure = callProcessor(current, record);
+            String misrouting = checks.getMisrouting();
+            failure = misrouting == null ? callProcessor(current, record) : new InvalidRecordException(misrouting);
         } else if (outcome instanceof Removal removal) {
             applyRemoval(removal);
         } else {
@@ -166,7 +200,7 @@ final class InputRunner<K, V> {
         }
         scope.getTransaction().commit();
         queue.removeFirst();
-        isPriorityDeclined = false;
+        processor.isPriorityDeclined = false;
         return outcome instanceof Removal;
     }
 
@@ -174,31 +208,32 @@ final class InputRunner<K, V> {
     @Nullable
     RecordId findCurrentRecord() {
         long offset = callOffset;
-        return offset < 0 ? null : new RecordId(topic, scope.getPartition(), offset);
+        return offset < 0 ? null : new RecordId(getName(), scope.getPartition(), offset);
     }
 
     /** Returns the result of {@link Processor#hasPriority}. */
     boolean hasPriority() {
-        if (!isPriorityDeclined) {
+        if (!processor.isPriorityDeclined) {
             Processor<K, V> current = getProcessor();
-            isPriorityDeclined = !scope.callReadOnly(current::hasPriority, () -> "hasPriority() of topic " + topic);
+            processor.isPriorityDeclined =
+                    !scope.callReadOnly(current::hasPriority, () -> "hasPriority() of topic " + topic);
         }
-        return !isPriorityDeclined;
+        return !processor.isPriorityDeclined;
     }
 
     /** Calls the factory only for its lookups. The processor that runs is created at its first record, and sees the state then. */
     void probeFactory() {
         var unused = getProcessor();
-        processor = null;
+        processor.instance = null;
     }
 
     private Processor<K, V> getProcessor() {
         scope.getLateRecords().createHandlers();
-        if (processor == null) {
-            processor = scope.callFactory(
+        if (processor.instance == null) {
+            processor.instance = scope.callFactory(
                     binding.factory(), "processor of topic " + topic, EventTimeState.nameTopic(topic));
         }
-        return processor;
+        return processor.instance;
     }
 
     /** A loop of its own, because a load of bytes that were just copied waits until they have reached the cache. */
@@ -238,11 +273,11 @@ final class InputRunner<K, V> {
         int endIndex = Math.min(Math.min(records.size(), groupEndIndex), queue.getFirstIndex() + maxGroupRecords);
         maxGroupRecords = Math.min(MAX_GROUP_RECORDS, 2 * maxGroupRecords);
         Removal removal = scope.getFailurePolicy().getRemoval();
-        long removedOffset = removal != null && removal.record().source().equals(topic)
+        long removedOffset = removal != null && removal.record().source().equals(getName())
                 ? removal.record().position()
                 : -1;
         RecordId held = scope.getFailurePolicy().getHeldRecord();
-        long heldOffset = held != null && held.source().equals(topic) ? held.position() : -1;
+        long heldOffset = held != null && held.source().equals(getName()) ? held.position() : -1;
         long groupBytes = 0;
         List<Object> outcomes = new ArrayList<>(endIndex - queue.getFirstIndex());
         for (int index = queue.getFirstIndex(); index < endIndex && groupBytes < MAX_GROUP_BYTES; index++) {
@@ -299,7 +334,7 @@ final class InputRunner<K, V> {
         byte[] key = records.copyKey(index);
         return new InputRecord<>(
                 topic,
-                scope.getPartition(),
+                partition,
                 records.getOffset(index),
                 records.getTimestamp(index),
                 headers,
@@ -330,7 +365,7 @@ final class InputRunner<K, V> {
             return null;
         } catch (Throwable cause) {
             // The processor's fields can reflect the writes that were just discarded.
-            processor = null;
+            processor.instance = null;
             return abortCall(record.getOffset(), cause);
         }
     }
@@ -340,14 +375,14 @@ final class InputRunner<K, V> {
         callOffset = -1;
         Throwable failure = scope.getTransaction().abort(cause);
         if (failure instanceof InterruptedStoreException) {
-            throw new ProcessingException(new RecordId(topic, scope.getPartition(), offset), failure);
+            throw new ProcessingException(new RecordId(getName(), scope.getPartition(), offset), failure);
         }
         return failure;
     }
 
     /** Returns false if the record needs a retry before it may be dead-lettered. */
     private boolean handleFailure(Throwable cause, boolean isRetry) {
-        RecordId record = new RecordId(topic, scope.getPartition(), queue.getFirstOffset());
+        RecordId record = new RecordId(getName(), scope.getPartition(), queue.getFirstOffset());
         String defect = queue.getRecords().getDefect();
         if (defect != null && callReject(defect)) {
             scope.getFailurePolicy().onRemoved(new Removal(record, Outcome.REJECTED, defect));
@@ -411,7 +446,7 @@ final class InputRunner<K, V> {
             }
             return isRejected;
         } catch (Throwable cause) {
-            processor = null;
+            processor.instance = null;
             LOGGER.warn(
                     "reject() failed for topic {}, partition {}, offset {}",
                     topic,

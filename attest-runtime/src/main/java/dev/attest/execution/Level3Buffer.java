@@ -48,7 +48,7 @@ final class Level3Buffer {
                 stages.put(BufferKeys.computeId(topic), input);
             }
         }
-        for (int index = 0; index < parts.inputs().size(); index++) {
+        for (int index = 0; index < Callers.sortInputs(parts.inputs()).size(); index++) {
             KeyValueSpec<?, ?> table =
                     Callers.sortInputs(parts.inputs()).get(index).getBinding().findMaterializedStore();
             if (table != null) {

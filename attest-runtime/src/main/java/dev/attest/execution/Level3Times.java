@@ -39,7 +39,12 @@ final class Level3Times {
         InputProgress progress = parts.context().progress();
         return Objects.requireNonNullElseGet(
                 EventTimeState.findInProgress(progress),
-                () -> new Level3Times(progress).createState(parts.application(), parts.inputs()));
+                () -> new Level3Times(progress)
+                        .createState(
+                                parts.application(),
+                                parts.inputs().stream()
+                                        .filter(input -> !input.isAdded())
+                                        .toList()));
     }
 
     static boolean hasDepths(InputProgress progress) {

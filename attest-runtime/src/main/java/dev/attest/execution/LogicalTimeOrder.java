@@ -98,7 +98,7 @@ final class LogicalTimeOrder implements CallOrder {
                         storedName,
                         scope.getEntries(storedName),
                         tableInputs.stream()
-                                .<InputRunner<?, ?>>map(SourceCaller::getRunner)
+                                .flatMap(source -> source.listRunners().stream())
                                 .toList(),
                         versions,
                         new VersionedTable.Keys(sender::getCallKey, storeClock::getKey, () -> minReaderKey));
@@ -285,7 +285,7 @@ final class LogicalTimeOrder implements CallOrder {
         boolean isDelayed = source.isHeadDelayed();
         if (isDelayed && parts.application().eventTime().requiresDeterminism()) {
             RecordId record = new RecordId(
-                    source.getTopic(),
+                    source.getRunner().getName(),
                     scope.getPartition(),
                     source.getRunner().getQueue().getFirstOffset());
             FailurePolicy.Removal removal = scope.getFailurePolicy().getRemoval();

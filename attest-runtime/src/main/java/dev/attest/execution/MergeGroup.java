@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Inputs that are interleaved by timestamp. An unmerged input is a group by itself. */
+/** Input partitions that are interleaved by timestamp. Those of an unmerged input are a group by themselves. */
 final class MergeGroup {
     private final InputRunner<?, ?>[] inputs;
-    private final PriorityGate[] gates;
+
+    /** The gates of each of the {@link #inputs}. */
+    private final PriorityGate[][] gates;
+
     private final @Nullable ReplayGate replayGate;
     private final PlannedReplay[] plannedReplays;
     private @Nullable PendingAnswerException wait;
@@ -18,16 +21,10 @@ final class MergeGroup {
 
     MergeGroup(List<InputRunner<?, ?>> inputs, List<InputRunner<?, ?>> allInputs) {
         this.inputs = inputs.toArray(InputRunner<?, ?>[]::new);
-        List<PriorityGate> allGates = new ArrayList<>();
-        for (InputRunner<?, ?> priority : allInputs) {
-            for (InputRunner<?, ?> input : inputs) {
-                if ((priority.getMode() == InputMode.PRIORITY && input.getMode() != InputMode.PRIORITY)
-                        || (!priority.equals(input) && inputs.contains(priority))) {
-                    allGates.add(new PriorityGate(priority, input));
-                }
-            }
+        gates = new PriorityGate[inputs.size()][];
+        for (int index = 0; index < gates.length; index++) {
+            gates[index] = createGates(inputs.get(index), inputs, allInputs);
         }
-        gates = allGates.toArray(new PriorityGate[0]);
         replayGate = ReplayGate.createGate(allInputs);
         List<PlannedReplay> replays = new ArrayList<>();
         for (InputRunner<?, ?> input : allInputs) {
@@ -38,6 +35,26 @@ final class MergeGroup {
         plannedReplays = replays.toArray(new PlannedReplay[0]);
     }
 
+    private static PriorityGate[] createGates(
+            InputRunner<?, ?> input, List<InputRunner<?, ?>> group, List<InputRunner<?, ?>> allInputs) {
+        List<PriorityGate> created = new ArrayList<>();
+        for (InputRunner<?, ?> other : allInputs) {
+            if (other.getMode() == InputMode.PRIORITY && input.getMode() != InputMode.PRIORITY) {
+                created.add(new PriorityGate(other, input, /* isMerged= */ false));
+            } else if (!other.equals(input) && group.contains(other)) {
+                created.add(new PriorityGate(other, input, /* isMerged= */ true));
+            }
+        }
+        return created.toArray(new PriorityGate[0]);
+    }
+
+    /** Returns the runners of all partitions of the topic of {@code input}. */
+    static List<InputRunner<?, ?>> listPartitions(InputRunner<?, ?> input, List<InputRunner<?, ?>> allInputs) {
+        return allInputs.stream()
+                .filter(other -> other.getTopic().equals(input.getTopic()))
+                .toList();
+    }
+
     static List<MergeGroup> createGroups(List<InputRunner<?, ?>> inputs) {
         List<MergeGroup> groups = new ArrayList<>();
         groups.add(new MergeGroup(
@@ -46,24 +63,29 @@ final class MergeGroup {
                         .toList(),
                 inputs));
         inputs.stream()
-                .filter(input -> input.getMode() != InputMode.MERGED)
-                .forEach(input -> groups.add(new MergeGroup(List.of(input), inputs)));
+                .filter(input -> input.getMode() != InputMode.MERGED && !input.isAdded())
+                .forEach(input -> groups.add(new MergeGroup(listPartitions(input, inputs), inputs)));
         return groups;
     }
 
     /** Returns the input whose first record is next, or null if there is none or an earlier one may be unfetched. */
     @Nullable
     InputRunner<?, ?> selectInput() {
-        InputRunner<?, ?> earliest = null;
-        for (InputRunner<?, ?> input : inputs) {
+        int earliest = -1;
+        for (int index = 0; index < inputs.length; index++) {
+            InputRunner<?, ?> input = inputs[index];
+            if (replayGate != null && replayGate.precedesPartition(input)) {
+                continue;
+            }
             InputQueue queue = input.getQueue();
             if (!queue.fill()) {
                 if (!queue.isCaughtUp()) {
                     return null;
                 }
-            } else if (earliest == null
-                    || input.getChecks().getMergeTimeMs() < earliest.getChecks().getMergeTimeMs()) {
-                earliest = input;
+            } else if (earliest < 0
+                    || input.getChecks().getMergeTimeMs()
+                            < inputs[earliest].getChecks().getMergeTimeMs()) {
+                earliest = index;
             }
         }
         if (replayGate != null) {
@@ -76,7 +98,7 @@ final class MergeGroup {
                 return null;
             }
         }
-        return earliest != null && pollGates(earliest, defersPriority) ? earliest : null;
+        return earliest >= 0 && pollGates(earliest, defersPriority) ? inputs[earliest] : null;
     }
 
     /** Returns whether a record of a repartition topic waits for this group, or could. */
@@ -115,7 +137,8 @@ final class MergeGroup {
         return replayGate != null && replayGate.isActive();
     }
 
-    private boolean pollGates(InputRunner<?, ?> input, boolean defersPriority) {
+    private boolean pollGates(int index, boolean defersPriority) {
+        InputRunner<?, ?> input = inputs[index];
         if (isReplayActive()) {
             return Objects.requireNonNull(replayGate).admitFirstRecord(input);
         }
@@ -123,8 +146,17 @@ final class MergeGroup {
             return input.getMode() != InputMode.PRIORITY;
         }
         boolean isAdmitted = true;
-        for (PriorityGate gate : gates) {
-            isAdmitted &= gate.admitFirstRecord(input);
+        PendingAnswerException pending = null;
+        for (PriorityGate gate : gates[index]) {
+            try {
+                isAdmitted &= gate.admitFirstRecord();
+            } catch (PendingAnswerException e) {
+                // The other gates send their requests meanwhile.
+                pending = e;
+            }
+        }
+        if (pending != null) {
+            throw pending;
         }
         return isAdmitted;
     }

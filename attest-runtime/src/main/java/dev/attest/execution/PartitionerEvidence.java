@@ -59,6 +59,11 @@ final class PartitionerEvidence {
                 .toList();
     }
 
+    /** Returns whether a candidate would remain after {@link #addKey}. */
+    boolean hasCandidateFor(byte[] key) {
+        return listContradicted(key).size() < candidates.size();
+    }
+
     void addKey(byte[] key) {
         if (!tryAddKey(key)) {
             candidates.removeAll(listContradicted(key));

@@ -37,7 +37,7 @@ final class PlannedReplay {
                 application.partitionCheck() == null
                         ? Partitioner.ANY
                         : application.partitionCheck().partitioner());
-        phase = InputPhase.fromProgress(context.progress(), queue.getPartition().topic());
+        phase = InputPhase.fromProgress(context.progress(), queue.getName());
         isReplaying = phase.isPlannedReplay();
         hasFormerSettings = isReplaying && !phase.hasSettingsOf(currentSettings);
     }
@@ -97,6 +97,6 @@ final class PlannedReplay {
     InputProgress saveField(InputProgress progress) {
         boolean needsSave = hasChanged;
         hasChanged = false;
-        return needsSave ? phase.replaceField(progress, queue.getPartition().topic()) : progress;
+        return needsSave ? phase.replaceField(progress, queue.getName()) : progress;
     }
 }

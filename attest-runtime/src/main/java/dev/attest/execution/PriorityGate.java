@@ -8,33 +8,37 @@ import dev.attest.api.InputMode;
  */
 final class PriorityGate {
     private final InputRunner<?, ?> priorityInput;
-    private final InputRunner<?, ?> gatedInput;
+    private final boolean isMerged;
 
     private final CoveringRequest<Long> endOffset;
 
-    PriorityGate(InputRunner<?, ?> priorityInput, InputRunner<?, ?> gatedInput) {
+    /** {@code isMerged} says that both inputs are in one {@link MergeGroup}. */
+    PriorityGate(InputRunner<?, ?> priorityInput, InputRunner<?, ?> gatedInput, boolean isMerged) {
         this.priorityInput = priorityInput;
-        this.gatedInput = gatedInput;
+        this.isMerged = isMerged;
         endOffset = new CoveringRequest<>(
-                gatedInput.getQueue(), "the end of topic " + priorityInput.getTopic(), priorityInput::requestEndOffset);
+                gatedInput.getQueue(),
+                "the end of "
+                        + (priorityInput.isAdded()
+                                ? priorityInput.getQueue().getPartition()
+                                : "topic " + priorityInput.getTopic()),
+                isMerged ? () -> priorityInput.getQueue().requestEndOffset(null) : priorityInput::requestEndOffset);
     }
 
-    /** Returns whether the first record of {@code input}, whose queue is not empty, may be processed now. */
-    boolean admitFirstRecord(InputRunner<?, ?> input) {
-        if (!input.equals(gatedInput) || !isActive()) {
+    /** Returns whether the first record of the gated input, whose queue is not empty, may be processed now. */
+    boolean admitFirstRecord() {
+        if (!isActive()) {
             return true;
         }
         long end = endOffset.requireAnswer();
         // Batches without records move the position but cause no further step.
-        if (priorityInput.getMode() == InputMode.PRIORITY) {
+        if (!isMerged) {
             priorityInput.getQueue().fill();
         }
         return Math.max(0, priorityInput.getQueue().getPosition().offset()) >= end;
     }
 
     private boolean isActive() {
-        return priorityInput.getMode() == InputMode.PRIORITY
-                ? priorityInput.hasPriority()
-                : priorityInput.getQueue().isEmpty();
+        return isMerged ? priorityInput.getQueue().isEmpty() : priorityInput.hasPriority();
     }
 }

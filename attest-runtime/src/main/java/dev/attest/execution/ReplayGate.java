@@ -7,13 +7,21 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Enforces a {@link ReplayExpectation}: orders the inputs during the replay, and admits no later record after a difference. */
+/** Enforces the {@link ReplayExpectation}s of one input's partitions: orders the inputs during the replay, and admits no later record after a difference. */
 final class ReplayGate {
-    private final InputRunner<?, ?> replayedInput;
+    /** All partitions of the replayed input. */
+    private final List<InputRunner<?, ?>> partitions;
+
+    private final List<ReplayOrder.Run> runs;
     private final List<InputRunner<?, ?>> priorityInputs;
 
+    private int runIndex;
+
     private ReplayGate(InputRunner<?, ?> replayedInput, List<InputRunner<?, ?>> inputs) {
-        this.replayedInput = replayedInput;
+        partitions = MergeGroup.listPartitions(replayedInput, inputs);
+        runs = partitions.size() == 1
+                ? List.of()
+                : replayedInput.getQueue().readReplayOrder().runs();
         priorityInputs = inputs.stream()
                 .filter(input -> input.getMode() == InputMode.PRIORITY)
                 .toList();
@@ -35,41 +43,85 @@ final class ReplayGate {
      * @throws LogDamageException if the replay has not reproduced the committed results
      */
     void checkReplay() {
-        InputQueue queue = replayedInput.getQueue();
-        ReplayExpectation expectation = queue.getExpectation();
-        if (expectation == null || queue.isReplayingBelow(expectation.endOffset())) {
+        ReplayExpectation first = findExpectation();
+        if (first == null || isReplaying()) {
+            return;
+        }
+        partitions.forEach(ReplayGate::compareResults);
+        if (pollPriorityInputs(first.order().offsetBeforeResults())) {
+            partitions.forEach(partition -> partition.getQueue().removeExpectation());
+        }
+    }
+
+    private static void compareResults(InputRunner<?, ?> partition) {
+        ReplayExpectation expectation = partition.getQueue().getExpectation();
+        if (expectation == null) {
             return;
         }
         String difference = expectation.describeDifference();
         if (difference != null) {
             throw new LogDamageException(
                     new HaltCause.DifferingReplay(),
-                    "the replay of topic " + replayedInput.getTopic() + " from offset "
+                    "the replay of topic " + partition.getName() + " from offset "
                             + expectation.startOffset() + " to " + expectation.endOffset() + " "
                             + ReplayExpectation.HALT_PHRASE + ": " + difference
                             + ". The lost commits had another window, partitioner, import or reading of the brokers' clock."
                             + " Restore the settings and run 'attest recover resume' to repeat the replay, or accept its state"
                             + " with 'resume --repeat-results'");
         }
-        if (pollPriorityInputs(expectation.order().offsetBeforeResults())) {
-            queue.removeExpectation();
-        }
     }
 
     /** Returns whether this gate replaces the {@link PriorityGate}s, which would wait for an input that it holds. */
     boolean isActive() {
-        return replayedInput.getQueue().getExpectation() != null;
+        return findExpectation() != null;
+    }
+
+    /** All expectations have the same {@link ReplayExpectation#order}. */
+    private @Nullable ReplayExpectation findExpectation() {
+        for (InputRunner<?, ?> partition : partitions) {
+            if (partition.getQueue().getExpectation() != null) {
+                return partition.getQueue().getExpectation();
+            }
+        }
+        return null;
+    }
+
+    private boolean isReplaying() {
+        for (InputRunner<?, ?> partition : partitions) {
+            if (partition.getQueue().isReplayingExpectation()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the replay's next record is in another partition of the same input. */
+    boolean precedesPartition(InputRunner<?, ?> input) {
+        if (partitions.size() == 1 || !partitions.contains(input) || !isReplaying()) {
+            return false;
+        }
+        for (; runIndex < runs.size(); runIndex++) {
+            ReplayOrder.Run run = runs.get(runIndex);
+            for (InputRunner<?, ?> partition : partitions) {
+                InputQueue queue = partition.getQueue();
+                if (queue.getPartition().partition() == run.partition()
+                        && queue.isReplayingExpectation()
+                        && queue.isReplayingBelow(run.endOffset())) {
+                    return !partition.equals(input);
+                }
+            }
+        }
+        return !input.getQueue().isReplayingExpectation();
     }
 
     /** Returns whether the first record of {@code input} may be processed now. It follows {@link #checkReplay}. */
     boolean admitFirstRecord(InputRunner<?, ?> input) {
-        ReplayExpectation expectation =
-                Objects.requireNonNull(replayedInput.getQueue().getExpectation());
-        boolean isReplaying = replayedInput.getQueue().isReplayingBelow(expectation.endOffset());
-        long priorityOffset = expectation.order().offsetBeforeReplay();
-        return input.equals(replayedInput)
-                ? isReplaying && pollPriorityInputs(priorityOffset)
-                : !isReplaying || input.getQueue().getFirstOffset() < priorityOffset;
+        long priorityOffset = Objects.requireNonNull(findExpectation()).order().offsetBeforeReplay();
+        return partitions.contains(input)
+                ? input.getQueue().isReplayingExpectation()
+                        && !precedesPartition(input)
+                        && pollPriorityInputs(priorityOffset)
+                : !isReplaying() || input.getQueue().getFirstOffset() < priorityOffset;
     }
 
     /** Returns whether the priority inputs have no unprocessed record below {@code offset}. */

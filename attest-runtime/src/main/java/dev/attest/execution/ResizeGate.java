@@ -1,33 +1,60 @@
 package dev.attest.execution;
 
+import dev.attest.api.Partitioner;
+import dev.attest.program.ExecutionContext;
+import dev.attest.runtime.Request;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a task from processing a key that added input partitions have moved to it, in an application without a {@link
  * dev.attest.api.PartitionCheck}. A record waits for a confirmation of the partition count only if earlier keys do not
- * show that its key belongs here ({@code journal/partitioning.md}).
+ * show that its key belongs here ({@code journal/partitioning.md}). All partitions of one input share a gate.
  */
 final class ResizeGate {
-    private final InputQueue queue;
-    private final CoveringRequest<Boolean> confirmation;
+    private final InputPartitions partitions;
     private final PartitionerEvidence evidence;
+    private final ExecutionContext context;
+    private @Nullable Request<Boolean> revocation;
 
-    ResizeGate(InputQueue queue, CoveringRequest<Boolean> confirmation, PartitionerEvidence evidence) {
-        this.queue = queue;
-        this.confirmation = confirmation;
-        this.evidence = evidence;
+    ResizeGate(InputPartitions partitions, int taskCount, ExecutionContext context) {
+        this.partitions = partitions;
+        this.context = context;
+        evidence = new PartitionerEvidence("partitioner:" + partitions.getTopic(), context.partition(), taskCount);
+        evidence.loadAttribute(context.progress().attributes());
     }
 
-    /** Throws {@link PendingAnswerException} unless the first record of the queue may be processed now. */
-    void checkFirstRecord() {
+    /** Precedes each slice. A task without a known partitioner tells all workers, so that no task reads an added partition. */
+    void checkEvidence() {
+        if (evidence.isRefuted()) {
+            if (revocation == null) {
+                revocation = context.queries().revokePartitioner(context.partition(), Partitioner.ANY);
+            }
+            var unused = revocation.poll();
+            partitions.checkEvidence(evidence);
+        }
+    }
+
+    /**
+     * Returns why the first record of {@code queue} is misrouted, or null if it may be processed.
+     *
+     * @throws PendingAnswerException if that needs the {@code confirmation} of the partition count
+     */
+    @Nullable
+    String checkFirstRecord(InputQueue queue, CoveringRequest<Boolean> confirmation) {
         if (confirmation.hasAnswer() && evidence.isRefuted() && evidence.isFull()) {
-            return;
+            return null;
         }
         byte[] key = queue.getRecords().copyKey(queue.getFirstIndex());
-        if (key != null && !evidence.isExpected(key)) {
-            confirmation.requireAnswer();
+        if (key == null || evidence.isExpected(key)) {
+            return null;
+        }
+        confirmation.requireAnswer();
+        String misrouting = partitions.findMisrouting(evidence, key);
+        if (misrouting == null) {
             evidence.addKey(key);
         }
+        return misrouting;
     }
 
     void saveAttributes(Map<String, String> attributes) {

@@ -5,21 +5,28 @@ import dev.attest.api.TransientException;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
 import dev.attest.runtime.Request;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An input that is no stage. A record's time is the largest valid timestamp of its partition so far, or the partition's
- * <em>floor</em> if that is higher. The floor lets time pass a partition without records.
+ * <em>floor</em> if that is higher. The floor lets time pass a partition without records. If the task has several partitions
+ * of the input, they are merged by timestamp and then count as one.
  */
 final class SourceCaller extends InputCaller {
-    /** {@code floor} was computed before {@code endOffset} was requested, and applies from that offset on. */
-    private record FloorRequest(LogicalTime floor, Request<Long> endOffset) {}
+    /** {@code floor} was computed before {@code endOffsets} and the {@code probe} for further partitions were requested, and applies from those offsets on. */
+    private record FloorRequest(LogicalTime floor, List<Request<Long>> endOffsets, Request<Boolean> probe) {}
 
     /** A smaller lead delays the successors of an outlier by too little to be worth a second call. */
     private static final long MIN_TRIAL_LEAD_MS = 1_000;
 
-    private final InputQueue queue;
+    private final List<InputRunner<?, ?>> partitions;
+
+    /** Null for one partition. */
+    private final @Nullable MergeGroup merge;
+
     private final boolean mayBeTried;
     private long maxTimestampMs;
     private long headTimestampMs;
@@ -28,7 +35,7 @@ final class SourceCaller extends InputCaller {
     private boolean isTimedByEmission;
     private boolean isStopping;
     private boolean isTrial;
-    private long failedTrialOffset = -1;
+    private final Map<InputRunner<?, ?>, Long> failedTrialOffsets = new HashMap<>();
 
     SourceCaller(
             InputRunner<?, ?> input,
@@ -37,7 +44,8 @@ final class SourceCaller extends InputCaller {
             NodeClock clock,
             EventTimeState.@Nullable Source committed) {
         super(input, index, inputs, clock);
-        queue = input.getQueue();
+        partitions = MergeGroup.listPartitions(input, inputs);
+        merge = partitions.size() == 1 ? null : new MergeGroup(partitions, partitions);
         mayBeTried = input.getMode() == InputMode.UNTIMED && input.getBinding().findMaterializedStore() == null;
         maxTimestampMs = committed == null ? 0 : committed.maxTimestampMs();
         floor = committed == null ? LogicalTime.MIN : committed.floor();
@@ -45,11 +53,11 @@ final class SourceCaller extends InputCaller {
 
     @Override
     boolean findHead() {
-        boolean hasRecord = queue.fill();
+        boolean hasRecord = merge == null ? getQueue().fill() : selectPartition(merge);
         if (floorRequest != null
                 && (!hasRecord || isStopping)
-                && floorRequest.endOffset().poll()
-                && queue.hasReached(floorRequest.endOffset().getResult())) {
+                && hasReachedOffsets(floorRequest.endOffsets())
+                && floorRequest.probe().poll()) {
             raiseFloor(floorRequest.floor());
             floorRequest = null;
         }
@@ -58,12 +66,55 @@ final class SourceCaller extends InputCaller {
                 : maxTimestampMs;
         isTrial = headTimestampMs - maxTimestampMs > MIN_TRIAL_LEAD_MS
                 && mayBeTried
-                && queue.getFirstOffset() != failedTrialOffset;
+                && getQueue().getFirstOffset() != failedTrialOffsets.getOrDefault(getRunner(), -1L);
         if (isTrial) {
             headTimestampMs = maxTimestampMs;
         }
+        if (merge != null) {
+            // The head is a promise, which must also hold for an earlier record that another partition receives later.
+            recordTimestamp(headTimestampMs);
+        }
         setHead(LogicalTime.max(LogicalTime.fromTimestamp(headTimestampMs), floor));
         return hasRecord;
+    }
+
+    private boolean selectPartition(MergeGroup group) {
+        InputRunner<?, ?> selected = isWaiting() ? null : group.selectInput();
+        if (selected != null) {
+            selectRunner(selected);
+        }
+        return selected != null;
+    }
+
+    private boolean hasReachedOffsets(List<Request<Long>> offsets) {
+        for (int index = 0; index < offsets.size(); index++) {
+            if (!offsets.get(index).poll()
+                    || !partitions
+                            .get(index)
+                            .getQueue()
+                            .hasReached(offsets.get(index).getResult())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private InputQueue getQueue() {
+        return getRunner().getQueue();
+    }
+
+    private boolean isCaughtUp() {
+        for (int index = 0; index < partitions.size(); index++) {
+            if (!partitions.get(index).getQueue().isCaughtUp()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the runners of all partitions. */
+    List<InputRunner<?, ?>> listRunners() {
+        return partitions;
     }
 
     @Override
@@ -73,12 +124,12 @@ final class SourceCaller extends InputCaller {
 
     @Override
     boolean isAwaitingHandover() {
-        return isHandoverPending() && queue.isCaughtUp();
+        return isHandoverPending() && isCaughtUp();
     }
 
     @Override
     boolean hasBacklog() {
-        return !isStopping && !queue.isCaughtUp();
+        return !isStopping && !isCaughtUp();
     }
 
     /**
@@ -91,7 +142,7 @@ final class SourceCaller extends InputCaller {
 
     /** Makes the next attempt of the head run at its own timestamp. */
     void failTrial() {
-        failedTrialOffset = queue.getFirstOffset();
+        failedTrialOffsets.put(getRunner(), getQueue().getFirstOffset());
     }
 
     /** Returns a time that the fetched records will reach. It omits those from the next trial on, whose timestamp may not count. */
@@ -102,11 +153,17 @@ final class SourceCaller extends InputCaller {
     }
 
     boolean isHandoverPending() {
-        return !queue.hasReached(0);
+        for (int index = 0; index < partitions.size(); index++) {
+            if (!partitions.get(index).getQueue().hasReached(0)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasStartedHandover() {
-        return getRunner().getMode() == InputMode.HELD && queue.getPosition().offset() >= 0;
+        return getRunner().getMode() == InputMode.HELD
+                && partitions.get(0).getQueue().getPosition().offset() >= 0;
     }
 
     /** Returns whether only the timestamps that this source emits to stages count, and not those of its records. */
@@ -155,7 +212,12 @@ final class SourceCaller extends InputCaller {
     }
 
     void requestFloor(LogicalTime time) {
-        floorRequest = new FloorRequest(time, queue.requestEndOffset(null));
+        floorRequest = new FloorRequest(
+                time,
+                partitions.stream()
+                        .map(partition -> partition.getQueue().requestEndOffset(null))
+                        .toList(),
+                getRunner().getChecks().getLayout().requestProbe());
     }
 
     void raiseFloor(LogicalTime time) {

@@ -70,12 +70,18 @@ final class StatePartitionCheck implements PartitionCheck {
         }
     }
 
-    /** Learns from a slice of the keys that had state before the check was declared. Returns whether more are left. */
+    /**
+     * Learns from a slice of the keys that had state before the check was declared, and returns whether more are left. Halts the
+     * task if they forbid the added partitions of an input.
+     */
     boolean scanSlice() {
         boolean hasMoreKeys =
                 isScanning() && scope.callReadOnly(this::scanKeys, () -> "reading the keys of the partition check");
         // Other tasks wait for this seed, even if this one has no input.
         var unused = partitionCount > 1 && pollSeed();
+        if (evidence.isRefuted()) {
+            scope.getInputLayout().checkEvidence(evidence);
+        }
         return hasMoreKeys;
     }
 
@@ -138,7 +144,7 @@ final class StatePartitionCheck implements PartitionCheck {
         if (isRoutingFixed()) {
             return OptionalInt.empty();
         }
-        if (isScanning() && configured == Partitioner.LEARNED) {
+        if (isScanning() && (configured == Partitioner.LEARNED || scope.needsKnownPartitioner())) {
             throw scope.getTransaction()
                     .interruptCall(new PendingAnswerException("the scan of the task's keys", () -> !isScanning()));
         }
@@ -183,6 +189,12 @@ final class StatePartitionCheck implements PartitionCheck {
         }
         gate.admitKey(key);
         if (!evidence.tryAddKey(key)) {
+            String misrouting = scope.findMisrouting(evidence, key);
+            if (misrouting != null) {
+                throw scope.getTransaction()
+                        .interruptCall(new TransientException(
+                                misrouting + ". Restart the workers with that partitioner to reject such records"));
+            }
             requireRevocations(evidence.listContradicted(key));
             evidence.addKey(key);
         }

@@ -38,6 +38,7 @@ final class StreamTimeOrder implements CallOrder {
                 : new IdleTime(
                         maxIdleDelay,
                         parts.inputs().stream().map(InputRunner::getQueue).toList(),
+                        scope.getInputLayout(),
                         time,
                         parts.context());
         formerStages = hasStageBuffer ? new FormerStages(parts) : null;

@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.log.InputGaps;
+import dev.attest.log.InputNames;
 import dev.attest.log.LogDescription;
 import dev.attest.log.PositionLostException;
 import dev.attest.program.ExecutionContext;
@@ -61,17 +62,18 @@ public final class TableFreshness {
         this.partition = partition;
         this.context = context;
         LogDescription.Topic topic = Destination.describeTopic(context, partition.topic());
-        attributeName = ATTRIBUTE_PREFIX + partition.topic();
+        String name = InputNames.formatName(partition, context.partition());
+        attributeName = ATTRIBUTE_PREFIX + name;
         valuePrefix = formatValuePrefix(topic);
-        load = new TableLoad(partition.topic(), valuePrefix, context);
-        gaps = new TableGaps(partition.topic(), valuePrefix, context.progress(), load.isAccepted());
+        load = new TableLoad(name, valuePrefix, context);
+        gaps = new TableGaps(name, valuePrefix, context.progress(), load.isAccepted());
         settings = new TopicSettings(partition.topic(), context);
         retentionMs = topic.tombstoneRetentionMs();
         configuredRetentionMs = retentionMs;
-        areGapsAccepted = TableReload.isPending(context.progress(), partition.topic());
-        if (!areGapsAccepted && context.progress().positions().containsKey(partition.topic())) {
-            retentionMs = getRetentionMs(context.progress(), partition.topic(), topic);
-            currentAsOfMs = getCurrentAsOfMs(context.progress(), partition.topic(), topic);
+        areGapsAccepted = TableReload.isPending(context.progress(), name);
+        if (!areGapsAccepted && context.progress().positions().containsKey(name)) {
+            retentionMs = getRetentionMs(context.progress(), name, topic);
+            currentAsOfMs = getCurrentAsOfMs(context.progress(), name, topic);
         }
     }
 

@@ -47,7 +47,7 @@ final class TableGate implements AutoCloseable {
         }
         tables.addAll(tablesByName.values());
         for (Table table : tables) {
-            if (table.inputs.stream().anyMatch(input -> TableReload.isPending(context.progress(), input.getTopic()))) {
+            if (table.inputs.stream().anyMatch(input -> TableReload.isPending(context.progress(), input.getName()))) {
                 table.startReload();
             }
         }
@@ -215,10 +215,10 @@ final class TableGate implements AutoCloseable {
                     table.reload == null && table.inputs.stream().allMatch(input -> isComplete(input, timeMs));
             for (InputRunner<?, ?> input : table.inputs) {
                 if (table.reloadCount > 0) {
-                    saved = InputGaps.limitGaps(saved, input.getTopic(), 0);
+                    saved = InputGaps.limitGaps(saved, input.getName(), 0);
                 }
                 if (isComplete) {
-                    saved = TableLoad.setAccepted(saved, input.getTopic(), false);
+                    saved = TableLoad.setAccepted(saved, input.getName(), false);
                 }
                 saved = getLoad(input).saveAttributes(saved, timeMs);
             }

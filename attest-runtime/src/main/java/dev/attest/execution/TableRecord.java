@@ -3,6 +3,7 @@ package dev.attest.execution;
 import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.log.FetchedRecords;
+import dev.attest.log.InputNames;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import java.util.Objects;
@@ -45,7 +46,10 @@ record TableRecord(TaskScope scope, FetchedRecords records, int index) {
         try {
             return scope.callReadOnly(call, () -> "a Serde of topic " + topic);
         } catch (ProcessingException e) {
-            RecordId record = new RecordId(topic, scope.getPartition(), records.getOffset(index));
+            RecordId record = new RecordId(
+                    InputNames.formatName(records.getPartition(), scope.getPartition()),
+                    scope.getPartition(),
+                    records.getOffset(index));
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             if (scope.getFailurePolicy().isPermanent(record, cause)) {
                 return null;

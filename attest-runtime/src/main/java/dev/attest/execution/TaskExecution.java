@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles one running task, whose {@link CallOrder} selects its calls, and collects what they stage. */
@@ -34,12 +35,16 @@ final class TaskExecution implements Execution {
     private final String applicationId;
     private final TaskScope scope;
     private final List<InputRunner<?, ?>> inputs = new ArrayList<>();
+
+    private final List<ResizeGate> resizeGates = new ArrayList<>();
     private final TableGate tables;
     private final RecordCalls calls;
     private final Slices slices;
 
     /** False in a dry run, which therefore orders no stage. */
     private final boolean hasStageBuffer;
+
+    private final boolean hasStartedInReplay;
 
     /** The {@link #inputs}, and then the runners of the ordered stages. */
     private volatile List<InputRunner<?, ?>> runners = inputs;
@@ -62,6 +67,7 @@ final class TaskExecution implements Execution {
                 ? null
                 : new DeadLetters(
                         scope.createDestination(deadLetterTopic, Partitioning.SAME_AS_INPUT), scope.getOutputs());
+        hasStartedInReplay = !drainedProgress.fields().isEmpty() && ReplayExpectation.isPending(drainedProgress);
         calls = new RecordCalls(scope);
         slices = new Slices(scope, context.clock());
         hasStageBuffer = definitions.contains(BufferKeys.STORE);
@@ -71,19 +77,47 @@ final class TaskExecution implements Execution {
             mergedCount += binding.mode() == InputMode.MERGED ? 1 : 0;
         }
         for (Application.InputBinding<?, ?> binding : application.inputs()) {
-            String topic = binding.topic().resolveName(topics.applicationId());
-            boolean isMerged = isOrdered || (binding.mode() == InputMode.MERGED && mergedCount > 1);
-            InputQueue queue = new InputQueue(topic, binding, isMerged, context);
-            queue.setPlannedReplay(new PlannedReplay(queue, application, definitions, context));
-            scope.addHandover(topic, queue);
-            var checks =
-                    new InputChecks(application, binding, topic, queue, scope.getTime(), context, scope.getTaskCount());
-            InputRunner<?, ?> input = new InputRunner<>(binding, topic, queue, checks, scope, deadLetters);
-            inputs.add(input);
+            addInput(
+                    binding,
+                    isOrdered || (binding.mode() == InputMode.MERGED && mergedCount > 1),
+                    definitions,
+                    deadLetters);
         }
         tables = new TableGate(inputs, isOrdered, scope, context);
         // Starts the first reading of the brokers' clock together with the first fetch.
         var unused = context.queries().getBrokerTimeLowerBoundMs();
+    }
+
+    /** Adds a runner for each partition of {@code binding}. {@code isMerged} says that other inputs wait for it. */
+    private void addInput(
+            Application.InputBinding<?, ?> binding,
+            boolean isMerged,
+            List<StoreDefinition> definitions,
+            @Nullable DeadLetters deadLetters) {
+        InputPartitions partitions =
+                scope.getInputLayout().getPartitions(binding.topic().resolveName(applicationId));
+        // No key moves to a lone task, and the application writes its managed topics by their pinned count.
+        ResizeGate resizeGate = null;
+        if (application.partitionCheck() == null
+                && scope.getTaskCount() > 1
+                && !binding.topic().isManaged()) {
+            resizeGate = new ResizeGate(partitions, scope.getTaskCount(), context);
+            resizeGates.add(resizeGate);
+        }
+        InputRunner<?, ?> first = null;
+        for (TopicPartition partition : partitions.listPartitions()) {
+            var queue = new InputQueue(
+                    partition, binding, isMerged || partitions.listPartitions().size() > 1, context);
+            queue.setPlannedReplay(new PlannedReplay(queue, application, definitions, context));
+            scope.addHandover(queue);
+            var checks = new InputChecks(
+                    application, binding, scope.getInputLayout(), queue, resizeGate, scope.getTime(), context);
+            InputRunner<?, ?> runner = first == null
+                    ? new InputRunner<>(binding, queue, checks, scope, deadLetters)
+                    : first.createAddedRunner(queue, checks);
+            first = first == null ? runner : first;
+            inputs.add(runner);
+        }
     }
 
     @Override
@@ -98,11 +132,15 @@ final class TaskExecution implements Execution {
         }
         scope.getAccess().enter();
         try {
+            if (scope.getInputLayout().isOutdated()) {
+                return false;
+            }
             if (tables.pollReload()) {
                 return tables.runSlice();
             }
             StatePartitionCheck partitionCheck = scope.findPartitionCheck();
             boolean hasWorked = partitionCheck != null && partitionCheck.scanSlice();
+            resizeGates.forEach(ResizeGate::checkEvidence);
             for (InputRunner<?, ?> input : runners) {
                 input.getChecks().resetTimestampLimit();
             }
@@ -135,7 +173,7 @@ final class TaskExecution implements Execution {
             }
         }
         return inputs.stream()
-                .anyMatch(input -> input.getTopic().equals(record.source())
+                .anyMatch(input -> input.getName().equals(record.source())
                         && input.getQueue().getPosition().offset() > record.position());
     }
 
@@ -189,6 +227,9 @@ final class TaskExecution implements Execution {
 
     @Override
     public boolean needsRestart() {
+        if (scope.getInputLayout().isOutdated()) {
+            return true;
+        }
         for (InputRunner<?, ?> input : inputs) {
             if (input.getQueue().getPlannedReplay().needsRestart()) {
                 return true;
@@ -234,12 +275,12 @@ final class TaskExecution implements Execution {
         SortedMap<String, String> attributes = new TreeMap<>(drainedProgress.attributes());
         scope.prepareSeal(attributes);
         for (InputRunner<?, ?> input : inputs) {
-            if (!drainedProgress.positions().containsKey(input.getTopic())) {
-                StageOffsets.saveAttribute(input.getTopic(), Long.MAX_VALUE, attributes);
+            if (!drainedProgress.positions().containsKey(input.getName())) {
+                StageOffsets.saveAttribute(input.getName(), Long.MAX_VALUE, attributes);
             }
             input.getQueue().saveAttributes(attributes);
         }
-        runners.forEach(input -> input.getChecks().saveAttributes(attributes));
+        resizeGates.forEach(gate -> gate.saveAttributes(attributes));
         TimeReport report = order == null ? null : order.prepareCommit(attributes);
         InputProgress progress = new InputProgress(
                 getPositions(),
@@ -251,6 +292,9 @@ final class TaskExecution implements Execution {
                 tables.saveAttributes(scope.saveFields(progress), order == null ? 0 : order.getMinCallTimeMs());
         for (InputRunner<?, ?> input : inputs) {
             drainedProgress = input.getQueue().getPlannedReplay().saveField(drainedProgress);
+        }
+        if (hasStartedInReplay) {
+            drainedProgress = ReplayOrder.clearFinished(drainedProgress);
         }
         slices.setUndrainedWork(false);
         inputs.forEach(input -> input.getQueue().markPosition());
@@ -329,7 +373,7 @@ final class TaskExecution implements Execution {
     /** Positions of topics that are no longer inputs are kept, so that adding one back repeats no record. */
     private SortedMap<String, InputPosition> getPositions() {
         TreeMap<String, InputPosition> positions = new TreeMap<>();
-        inputs.forEach(input -> positions.put(input.getTopic(), input.getQueue().getPosition()));
+        inputs.forEach(input -> positions.put(input.getName(), input.getQueue().getPosition()));
         listStageInputs().forEach(stage -> positions.put(stage.getRunner().getTopic(), stage.getPosition()));
         positions.values().removeIf(position -> position.offset() == LogReader.EARLIEST);
         drainedProgress.positions().forEach(positions::putIfAbsent);

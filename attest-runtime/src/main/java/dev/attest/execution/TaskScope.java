@@ -17,6 +17,7 @@ import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowStore;
 import dev.attest.api.WindowedSet;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.ExecutionContext;
@@ -37,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskContext} of one execution: its stream time, and its stores and outputs under one transaction. */
@@ -45,11 +47,12 @@ final class TaskScope implements TaskContext {
     private final String applicationId;
     private final ExecutionContext context;
     private final int taskCount;
+    private final InputLayout inputLayout;
     private final RecordTransaction transaction = new RecordTransaction();
     private final StagedOutputs outputs = new StagedOutputs(transaction);
     private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
-    private final Map<String, Handover> handoversByTopic = new HashMap<>();
+    private final Map<String, Handover> handoversByName = new HashMap<>();
     private final List<String> inputTopics;
     private final List<StoreDefinition> windowedSets;
     private final TypedStores stores;
@@ -75,7 +78,8 @@ final class TaskScope implements TaskContext {
         applicationId = topics.applicationId();
         inputTopics = topics.inputs();
         auxiliaryId = new RecordId("call:factory-or-reject-or-priority", context.partition(), 0);
-        taskCount = Destination.describeTopic(context, topics.inputs().get(0)).getPartitionCount();
+        taskCount = Destination.describeTopic(context, topics.getChangelog()).getPartitionCount();
+        inputLayout = new InputLayout(topics, taskCount, context);
         time = new TaskTime(context.progress(), transaction);
         lateRecords = new LateRecords(
                 context.progress(),
@@ -120,21 +124,36 @@ final class TaskScope implements TaskContext {
 
     @Override
     public Handover getHandover(Topic<?, ?> input) {
-        Handover handover = handoversByTopic.get(input.resolveName(applicationId));
-        if (handover == null) {
+        return getHandover(input, getPartition());
+    }
+
+    @Override
+    public Handover getHandover(Topic<?, ?> input, int partition) {
+        String topic = input.resolveName(applicationId);
+        if (!inputTopics.contains(topic)) {
+            throw new IllegalArgumentException("the application does not declare the input " + topic);
+        }
+        if (partition < 0 || partition % taskCount != getPartition()) {
             throw new IllegalArgumentException(
-                    "the application does not declare the input " + input.resolveName(applicationId));
+                    "partition " + partition + " does not belong to task " + getPartition() + " of " + taskCount);
+        }
+        Handover handover =
+                handoversByName.get(InputNames.formatName(new TopicPartition(topic, partition), getPartition()));
+        if (handover == null) {
+            // The execution ends once the worker has found the partition.
+            throw transaction.interruptCall(
+                    new PendingAnswerException("partition " + partition + " of topic " + topic, () -> false));
         }
         return handover;
     }
 
-    void addHandover(String topic, InputQueue handover) {
+    void addHandover(InputQueue handover) {
         handover.setAccess(getAccess());
-        handover.setReplayedResults(new ReplayedResults(topic, context.progress(), transaction));
+        handover.setReplayedResults(new ReplayedResults(handover.getName(), context.progress(), transaction));
         if (handover.getExpectation() != null) {
-            time.setReplayedInput(handover);
+            time.addReplayedInput(handover);
         }
-        handoversByTopic.put(topic, handover);
+        handoversByName.put(handover.getName(), handover);
     }
 
     @Override
@@ -205,6 +224,10 @@ final class TaskScope implements TaskContext {
         return transaction.getAccess();
     }
 
+    InputLayout getInputLayout() {
+        return inputLayout;
+    }
+
     int getTaskCount() {
         return taskCount;
     }
@@ -271,6 +294,17 @@ final class TaskScope implements TaskContext {
 
     boolean isRecordRepartitioned() {
         return currentInput != null && currentInput.isRepartitionStage();
+    }
+
+    /** See {@link InputPartitions#needsKnownPartitioner}, for the input of the current record. */
+    boolean needsKnownPartitioner() {
+        return currentInput != null && currentInput.getPartitions().needsKnownPartitioner();
+    }
+
+    /** See {@link InputPartitions#findMisrouting}, for the input of the current record. */
+    @Nullable
+    String findMisrouting(PartitionerEvidence evidence, byte[] key) {
+        return currentInput == null ? null : currentInput.getPartitions().findMisrouting(evidence, key);
     }
 
     CoveringRequest<Boolean> getPartitionCountConfirmation() {

@@ -4,6 +4,8 @@ import dev.attest.execution.ReplayExpectation.TimeBounds;
 import dev.attest.program.EventTimeState;
 import dev.attest.store.InputProgress;
 import dev.attest.store.WindowedSetReader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -42,7 +44,7 @@ public final class TaskTime {
     private boolean isRecordUntimed;
     private long untimedTimestampMs;
     private long minWriteTimeMs;
-    private @Nullable InputQueue replayedInput;
+    private final List<InputQueue> replayedInputs = new ArrayList<>(0);
 
     /** {@code transaction} is null for a read of committed state, which has no time of its own. */
     TaskTime(InputProgress progress, @Nullable RecordTransaction transaction) {
@@ -78,8 +80,8 @@ public final class TaskTime {
     }
 
     /** Applies the {@link TimeBounds} of the expectation of {@code input} until its replay ends. */
-    void setReplayedInput(InputQueue input) {
-        replayedInput = input;
+    void addReplayedInput(InputQueue input) {
+        replayedInputs.add(input);
     }
 
     /** With ordered stages, this is the largest stream time of any operator. */
@@ -308,7 +310,15 @@ public final class TaskTime {
         }
 
         TimeBounds getReplayBounds() {
-            return replayedInput == null ? TimeBounds.NONE : replayedInput.getReplayBounds();
+            for (int index = 0; index < replayedInputs.size(); index++) {
+                InputQueue input = replayedInputs.get(index);
+                if (input.isReplayingExpectation()) {
+                    return Objects.requireNonNull(input.getExpectation())
+                            .order()
+                            .timeBounds();
+                }
+            }
+            return TimeBounds.NONE;
         }
 
         /** Returns whether a write of the current call gives the store its own time. */

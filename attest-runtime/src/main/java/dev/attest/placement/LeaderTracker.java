@@ -114,8 +114,10 @@ final class LeaderTracker {
             }
             for (String name : context.topics().inputs()) {
                 LogDescription.Topic input = description.topics().get(name);
-                if (input != null && partition < input.getPartitionCount()) {
-                    taskLeaders.add(input.leaders().get(partition));
+                for (int index = partition;
+                        input != null && index < input.getPartitionCount();
+                        index += changelog.getPartitionCount()) {
+                    taskLeaders.add(input.leaders().get(index));
                 }
             }
             result.add(new TaskView.Brokers(groupIds[partition], replicaMask, taskLeaders));

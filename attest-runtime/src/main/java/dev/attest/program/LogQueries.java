@@ -5,6 +5,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import dev.attest.store.FeatureLevel;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,26 @@ public interface LogQueries {
     /** Succeeds once {@link #getLatestDescription} is newer than this call. */
     Request<Boolean> refreshDescription();
 
-    /** Succeeds only if {@code topic} still has {@code partitionCount} partitions. Otherwise all tasks are about to halt. */
+    /** Succeeds only if {@code topic} still has {@code partitionCount} partitions. Otherwise the execution is about to end. */
     Request<Boolean> confirmPartitionCount(String topic, int partitionCount);
+
+    /** Like {@link #confirmPartitionCount} for each topic of {@code counts}, but asks only one broker, whose metadata can lag. */
+    Request<Boolean> probePartitionCounts(Map<String, Integer> counts);
+
+    /** Returns how many partitions of the input {@code topic} the tasks read, or 0 for one for each task. It never decreases. */
+    default int getInputPartitionCount(String topic) {
+        return 0;
+    }
+
+    /** Returns how often this worker has begun to probe the partition counts of all inputs. */
+    default long getStartedProbeCount() {
+        return 0;
+    }
+
+    /** Returns the number, from 1 on, of the latest such probe that has found no partition beyond {@link #getInputPartitionCount}. */
+    default long getPassedProbeNumber() {
+        return 0;
+    }
 
     /**
      * Gives an offset above that of every acknowledged record of {@code partition}. That is the offset of an appended
@@ -65,6 +84,6 @@ public interface LogQueries {
         return PartitionerCandidates.UNCHECKED;
     }
 
-    /** Returns the partition count that {@code topic} had when the application first used it. */
+    /** Returns the partition count that an output had at its first use, or that an operator has accepted for an input. */
     int getPinnedPartitionCount(String topic);
 }

@@ -30,6 +30,11 @@ public interface Program {
         return false;
     }
 
+    /** Returns whether no result may depend on when a record arrives. */
+    default boolean requiresDeterminism() {
+        return false;
+    }
+
     /** Returns the lowest feature level at which tasks can run. A starting worker raises the level to it, or is refused. */
     default FeatureLevel getMinFeatureLevel() {
         return FeatureLevel.MINIMUM;

@@ -184,6 +184,8 @@ public final class EvidenceVerification {
                                             resultFormat,
                                             program.getTopics().inputs(),
                                             program.getTopics().managed(),
+                                            changelog.partition(),
+                                            monitor.getDescription(),
                                             last == null
                                                     ? InputProgress.INITIAL
                                                     : last.header().progress(),

@@ -9,6 +9,7 @@ import dev.attest.control.ControlView;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PublishedCommit;
 import dev.attest.log.GapCheck;
+import dev.attest.log.InputNames;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.WriteReceipt;
@@ -133,8 +134,8 @@ public final class EvidenceWriter {
         Map<TopicPartition, PublishedOffset> offsets = new HashMap<>();
         commit.progress()
                 .positions()
-                .forEach((topic, position) -> offsets.put(
-                        new TopicPartition(topic, changelog.partition()),
+                .forEach((name, position) -> offsets.put(
+                        InputNames.parseName(name, changelog.partition()),
                         new PublishedOffset(position.offset(), metadata)));
         // A topic that a rollback has removed can be deleted, and Kafka would then refuse the request.
         Agreement agreement = control.getAgreement();

@@ -4,6 +4,7 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.control.HaltCause;
 import dev.attest.execution.HandoverState;
 import dev.attest.log.InputGaps;
+import dev.attest.log.InputNames;
 import dev.attest.log.LogDescription;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
@@ -63,10 +64,13 @@ public final class InputTopicIds {
                 continue;
             }
             if (isAddedAgain.test(input)) {
-                SortedMap<String, InputPosition> positions = new TreeMap<>(checked.positions());
-                positions.remove(input);
-                checked = InputGaps.limitGaps(
-                        HandoverState.NONE.replaceAttribute(checked.withPositions(positions), input), input, 0);
+
+                for (String name : progress.positions().keySet()) {
+                    if (InputNames.isAdded(name) && InputNames.getTopic(name).equals(input)) {
+                        checked = removeOffsets(checked, name);
+                    }
+                }
+                checked = removeOffsets(checked, input);
             } else if (position != null && position.offset() >= 0) {
                 throw new LogDamageException(
                         new HaltCause.Unspecified(),
@@ -75,5 +79,12 @@ public final class InputTopicIds {
             }
         }
         return checked;
+    }
+
+    private static InputProgress removeOffsets(InputProgress progress, String name) {
+        SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
+        positions.remove(name);
+        return InputGaps.limitGaps(
+                HandoverState.NONE.replaceAttribute(progress.withPositions(positions), name), name, 0);
     }
 }

@@ -302,6 +302,10 @@ final class ActiveTask implements Participant {
         if (repair.isActive()) {
             return Blockers.REWRITE;
         }
+        Stall upgrade = context.monitor().getInputCounts().findUpgradeStall();
+        if (upgrade != null) {
+            return upgrade;
+        }
         Stall input = execution.findInputStall(host.getNowMs());
         if (input != null && input.cause() == Stall.Cause.INPUT_UNREACHABLE) {
             return input;
@@ -310,7 +314,10 @@ final class ActiveTask implements Participant {
             return Blockers.COMMIT;
         }
         if (execution.getInputLag() == 0) {
-            return execution.isCaughtUp() ? input : Blockers.FIRST_FETCH;
+            if (!execution.isCaughtUp()) {
+                return Blockers.FIRST_FETCH;
+            }
+            return input != null ? input : context.monitor().getInputCounts().findStall(host.getNowMs());
         }
         if (isStoreUsable && store.isBackpressured()) {
             return Blockers.DISK;

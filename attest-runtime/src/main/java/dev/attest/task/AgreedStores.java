@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.control.Agreement;
+import dev.attest.log.InputNames;
 import dev.attest.program.Program;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
@@ -61,8 +62,8 @@ final class AgreedStores {
                 new TreeMap<>(last.progress().positions());
         positions
                 .keySet()
-                .removeIf(topic -> agreement.isInputAddedAfter(topic, last)
-                        && program.listTableStores(topic).stream()
+                .removeIf(name -> agreement.isInputAddedAfter(InputNames.getTopic(name), last)
+                        && program.listTableStores(InputNames.getTopic(name)).stream()
                                 .anyMatch(store -> agreement.isStoreAddedAfter(store, last)));
         return last.progress().withPositions(positions);
     }

@@ -103,8 +103,10 @@ final class FailedRecords implements FailurePolicy {
     }
 
     private boolean isForCurrentTopic(RecordDecision decided) {
-        LogDescription.Topic topic =
-                context.monitor().getDescription().topics().get(decided.record().source());
+        LogDescription.Topic topic = context.monitor()
+                .getDescription()
+                .topics()
+                .get(decided.record().getInput().topic());
         return topic == null || topic.id().equals(decided.topicId());
     }
 

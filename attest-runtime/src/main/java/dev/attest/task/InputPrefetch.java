@@ -2,9 +2,11 @@ package dev.attest.task;
 
 import dev.attest.log.Cursor;
 import dev.attest.log.InputGaps;
+import dev.attest.log.InputNames;
 import dev.attest.log.LogReader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ final class InputPrefetch implements LogReader {
     private final int partition;
     private final List<String> inputs;
     private final TaskHost host;
-    private final Map<String, Prefetch> prefetches = new LinkedHashMap<>();
+    private final Map<TopicPartition, Prefetch> prefetches = new LinkedHashMap<>();
 
     InputPrefetch(int partition, List<String> inputs, TaskHost host) {
         this.partition = partition;
@@ -31,19 +33,19 @@ final class InputPrefetch implements LogReader {
 
     /** Starts to fetch the input after {@code last}, unless that is being fetched already. */
     void followCommit(@Nullable CommitPoint last) {
-        for (String input : inputs) {
-            InputPosition start =
-                    last == null ? null : last.header().progress().positions().get(input);
-            if (last != null && start != null) {
-                long firstRequiredOffset =
-                        InputGaps.getFirstRequiredOffset(last.header().progress(), input);
-                prefetches.put(
-                        input,
-                        new Prefetch(
-                                start,
-                                firstRequiredOffset,
-                                openGaplessCursor(
-                                        new TopicPartition(input, partition), start, firstRequiredOffset, host::wake)));
+        if (last == null) {
+            return;
+        }
+        InputProgress progress = last.header().progress();
+        for (String topic : inputs) {
+            for (TopicPartition input : InputNames.listPartitions(topic, partition, progress)) {
+                String name = InputNames.formatName(input, partition);
+                InputPosition start = progress.positions().get(name);
+                if (start != null) {
+                    long firstRequiredOffset = InputGaps.getFirstRequiredOffset(progress, name);
+                    Cursor cursor = openGaplessCursor(input, start, firstRequiredOffset, host::wake);
+                    prefetches.put(input, new Prefetch(start, firstRequiredOffset, cursor));
+                }
             }
         }
     }
@@ -57,7 +59,7 @@ final class InputPrefetch implements LogReader {
     @Override
     public Cursor openGaplessCursor(
             TopicPartition requested, InputPosition start, long firstRequiredOffset, Runnable wakeup) {
-        Prefetch prefetch = prefetches.remove(requested.topic());
+        Prefetch prefetch = prefetches.remove(requested);
         if (prefetch != null) {
             if (prefetch.start().equals(start) && prefetch.firstRequiredOffset() == firstRequiredOffset) {
                 return prefetch.cursor();

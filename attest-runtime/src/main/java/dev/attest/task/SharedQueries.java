@@ -3,6 +3,7 @@ package dev.attest.task;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.InputCountWatch;
 import dev.attest.control.LogMonitor;
 import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The source of each task's {@link LogQueries}. The tasks of a worker share concurrent calls. Thread-safe. */
 public final class SharedQueries {
-    private record TopicSize(String topic, int partitionCount) {}
+    private record TopicSizes(Map<String, Integer> counts, boolean mayLag) {}
 
     private final Log log;
     private final LogMonitor monitor;
@@ -39,7 +40,7 @@ public final class SharedQueries {
     private final WatermarkMailbox mailbox = new WatermarkMailbox();
     private final long stageBufferBytes;
     private volatile boolean isDraining;
-    private final Map<TopicSize, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
+    private final Map<TopicSizes, SharedCall<Boolean>> sizeChecks = new ConcurrentHashMap<>();
 
     public SharedQueries(Log log, Topics topics, LogMonitor monitor, Clock clock, WorkerSettings settings) {
         stageBufferBytes = 2L * settings.writeBufferBytes() * settings.threadCount();
@@ -141,9 +142,27 @@ public final class SharedQueries {
 
             @Override
             public Request<Boolean> confirmPartitionCount(String topic, int partitionCount) {
-                SharedCall<Boolean> check = sizeChecks.computeIfAbsent(
-                        new TopicSize(topic, partitionCount), size -> new SharedCall<>(() -> checkSize(size)));
-                return startRequest(host, "confirm the partition count of " + topic, check::requestResult);
+                return requestSizeCheck(host, new TopicSizes(Map.of(topic, partitionCount), /* mayLag= */ false));
+            }
+
+            @Override
+            public Request<Boolean> probePartitionCounts(Map<String, Integer> counts) {
+                return requestSizeCheck(host, new TopicSizes(counts, /* mayLag= */ true));
+            }
+
+            @Override
+            public int getInputPartitionCount(String topic) {
+                return monitor.getInputCounts().getPartitionCount(topic);
+            }
+
+            @Override
+            public long getStartedProbeCount() {
+                return monitor.getInputCounts().getStartedProbeCount();
+            }
+
+            @Override
+            public long getPassedProbeNumber() {
+                return monitor.getInputCounts().getPassedProbeNumber();
             }
 
             @Override
@@ -162,7 +181,7 @@ public final class SharedQueries {
                 return startRequest(
                         host,
                         "revoke the partitioner of task " + partition,
-                        () -> isDryRun
+                        () -> isDryRun || monitor.hasRevokedAllPartitioners(partition)
                                 ? CompletableFuture.completedFuture(true)
                                 : control.append(new ControlRecord.PartitionerRevocation(partition, hash))
                                         .thenApply(offset -> true));
@@ -186,14 +205,23 @@ public final class SharedQueries {
         isDraining = value;
     }
 
-    private CompletableFuture<Boolean> checkSize(TopicSize size) {
-        return log.hasMorePartitions(size.topic(), size.partitionCount()).thenApply(hasMore -> {
-            if (hasMore) {
-                // The request is repeated until the monitor has seen the new partitions too, and halts the task.
-                monitor.requestCheck();
-                throw new LogException("it has more than " + size.partitionCount() + " partitions", null);
-            }
-            return true;
-        });
+    private Request<Boolean> requestSizeCheck(TaskHost host, TopicSizes size) {
+        SharedCall<Boolean> check = sizeChecks.computeIfAbsent(size, absent -> new SharedCall<>(() -> checkSize(size)));
+        return startRequest(
+                host, "confirm the partition count of " + size.counts().keySet(), check::requestResult);
+    }
+
+    private CompletableFuture<Boolean> checkSize(TopicSizes size) {
+        return InputCountWatch.findMorePartitions(
+                        size.counts(), size.mayLag() ? log::describesMorePartitions : log::hasMorePartitions)
+                .thenApply(hasMore -> {
+                    if (hasMore) {
+                        // The request is repeated until the monitor has seen the new partitions too, and ends the
+                        // execution.
+                        monitor.requestCheck();
+                        throw new LogException("there are more partitions than " + size.counts(), null);
+                    }
+                    return true;
+                });
     }
 }

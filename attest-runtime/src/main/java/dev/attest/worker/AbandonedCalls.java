@@ -99,8 +99,10 @@ final class AbandonedCalls {
             if (timeout != null) {
                 RecordId record = Objects.requireNonNull(timeout.getRecord());
                 LOGGER.error("Task {}: abandoned a call, and replaced its thread", record.partition(), timeout);
-                LogDescription.Topic topic =
-                        context.monitor().getDescription().topics().get(record.source());
+                LogDescription.Topic topic = context.monitor()
+                        .getDescription()
+                        .topics()
+                        .get(record.getInput().topic());
                 RecordDecision hold =
                         new RecordDecision(record, topic == null ? new UUID(0, 0) : topic.id(), Action.HOLD);
                 calls.add(new Call(hold, thread, control.getPosition()));

@@ -1,6 +1,7 @@
 package dev.attest.worker;
 
 import dev.attest.log.InputLag;
+import dev.attest.log.InputNames;
 import dev.attest.program.RecordId;
 import dev.attest.program.StageOffsets;
 import dev.attest.runtime.Clock;
@@ -15,7 +16,6 @@ import dev.attest.task.WorkerContext;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -209,9 +209,14 @@ final class ProgressWatch {
             lookup = InputLag.requestLag(
                     context.log(),
                     context.program().getTopics().inputs().stream()
-                            .map(topic -> new TopicPartition(topic, partition))
+                            .flatMap(topic -> InputNames.listPartitions(
+                                    topic,
+                                    partition,
+                                    context.monitor().getChangelog().getPartitionCount(),
+                                    context.monitor().getInputCounts().getPartitionCount(topic))
+                                    .stream())
                             .toList(),
-                    input -> StageOffsets.getProcessedOffset(progress, input.topic()));
+                    input -> StageOffsets.getProcessedOffset(progress, InputNames.formatName(input, partition)));
         }
     }
 

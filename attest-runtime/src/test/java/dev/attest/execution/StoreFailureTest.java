@@ -145,7 +145,9 @@ class StoreFailureTest {
                         InputProgress.INITIAL,
                         createFake(
                                 LogReader.class, Map.of("openCursor", () -> cursor, "openGaplessCursor", () -> cursor)),
-                        new LogDescription("cluster", new TreeMap<>(Map.of("input", topic, "dead-letters", topic))),
+                        new LogDescription(
+                                "cluster",
+                                new TreeMap<>(Map.of("input", topic, "dead-letters", topic, "test-changelog", topic))),
                         Clock.SYSTEM,
                         () -> {},
                         createFake(

@@ -5,6 +5,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -29,6 +30,11 @@ record LocalQueries(LogDescription description) implements LogQueries, Schedulin
 
     @Override
     public Request<Boolean> confirmPartitionCount(String topic, int partitionCount) {
+        return createAnswer(true);
+    }
+
+    @Override
+    public Request<Boolean> probePartitionCounts(Map<String, Integer> counts) {
         return createAnswer(true);
     }
 

@@ -131,7 +131,10 @@ public final class GroupStart {
             return false;
         }
         GroupTakeover.startTasks(
-                cluster.getApplicationId(), input, committed.get(), new PrintWriter(System.err, true, UTF_8));
+                cluster.getApplicationId(),
+                TopicView.requireInput(cluster, input.name()),
+                committed.get(),
+                new PrintWriter(System.err, true, UTF_8));
         LOG.info("Consumer group {} is fenced, and new tasks start at its committed offsets", groupId);
         return true;
     }

@@ -4,9 +4,11 @@ import dev.attest.RunningWorker;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.HandoverState;
+import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
 import dev.attest.migration.ApplicationTasks;
 import dev.attest.migration.GroupTakeover;
+import dev.attest.migration.ImportSession;
 import dev.attest.migration.TopicView;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.Stall;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /** Halts this worker's tasks whose input the old system has committed beyond the handover. */
 final class OldGroupMonitor {
@@ -28,6 +31,7 @@ final class OldGroupMonitor {
     /** By partition, the group's offset that was last compared with the task's handover. */
     private final Map<Integer, Long> comparedOffsets = new HashMap<>();
 
+    private int taskCount;
     private boolean hasTakenOver;
 
     OldGroupMonitor(String applicationId, TopicView input, String groupId, RunningWorker worker) {
@@ -52,7 +56,13 @@ final class OldGroupMonitor {
 
     void checkOffsets() {
         long[] offsets = input.fillOffsets(input.fetchGroupOffsets(groupId), new long[input.partitionCount()]);
+        if (taskCount == 0) {
+            taskCount = ImportSession.requireImportTopic(input.cluster(), applicationId)
+                    .partitionCount();
+        }
         List<Integer> changed = streamRunningTasks(worker)
+                .flatMap(task -> InputNames.listPartitions(input.name(), task, taskCount, offsets.length).stream())
+                .map(TopicPartition::partition)
                 .filter(partition -> offsets[partition] > comparedOffsets.getOrDefault(partition, 0L))
                 .toList();
         if (changed.isEmpty()) {
@@ -64,18 +74,20 @@ final class OldGroupMonitor {
     }
 
     private void checkTask(ChangelogSource changelog, int partition, long groupOffset) {
-        InputProgress progress = ApplicationTasks.readLastProgress(changelog, partition);
+        int task = partition % taskCount;
+        InputProgress progress = ApplicationTasks.readLastProgress(changelog, task);
         if (progress.equals(InputProgress.INITIAL)) {
             return;
         }
-        HandoverState handover = HandoverState.fromProgress(progress, input.name());
+        HandoverState handover = HandoverState.fromProgress(
+                progress, InputNames.formatName(new TopicPartition(input.name(), partition), task));
         String overlap = GroupTakeover.describeOverlap(groupId, partition, groupOffset, handover)
                 .orElse(null);
         if (overlap != null) {
             new ControlWriter(
                             changelog.getLog(),
                             Topics.createInternal(applicationId).getControl())
-                    .append(new ControlRecord.Halt(partition, overlap))
+                    .append(new ControlRecord.Halt(task, overlap))
                     .join();
         }
         if (handover.isFinal()) {

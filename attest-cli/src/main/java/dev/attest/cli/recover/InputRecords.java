@@ -18,7 +18,6 @@ import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the input records that decisions name, and how far their tasks have committed. */
@@ -38,13 +37,13 @@ final class InputRecords {
         if (!record.isInputRecord()) {
             return new RecordDecision(record, NO_TOPIC, action);
         }
-        LogDescription.Topic topic = findTopic(record.source());
+        LogDescription.Topic topic = findTopic(record.getInput().topic());
         if (topic == null) {
-            throw new IllegalArgumentException("topic " + record.source() + " does not exist");
+            throw new IllegalArgumentException("topic " + record.getInput().topic() + " does not exist");
         }
         FetchedRecords records = readBatch(record);
         if (records == null) {
-            OffsetRange range = log.getOffsets(getPartition(record)).join();
+            OffsetRange range = log.getOffsets(record.getInput()).join();
             throw new IllegalArgumentException(
                     record + " does not exist or is not committed: the partition starts at offset " + range.start()
                             + " and ends before " + range.end());
@@ -55,7 +54,7 @@ final class InputRecords {
     /** Returns a batch that starts with the record of {@code decision}, or null if the input has lost it. */
     @Nullable
     FetchedRecords findRecord(RecordDecision decision) {
-        LogDescription.Topic topic = findTopic(decision.record().source());
+        LogDescription.Topic topic = findTopic(decision.record().getInput().topic());
         FetchedRecords records =
                 topic != null && topic.id().equals(decision.topicId()) ? readBatch(decision.record()) : null;
         return records != null && RecordFingerprints.matchesRecord(decision.fingerprint(), records, 0) ? records : null;
@@ -76,7 +75,7 @@ final class InputRecords {
     }
 
     private @Nullable FetchedRecords readBatch(RecordId record) {
-        OffsetRange range = log.getOffsets(getPartition(record)).join();
+        OffsetRange range = log.getOffsets(record.getInput()).join();
         if (record.position() < range.start() || record.position() >= range.end()) {
             return null;
         }
@@ -84,7 +83,7 @@ final class InputRecords {
         List<FetchedRecords> batches = new ArrayList<>();
         try (LogReader reader = log.openReader(LogReader.Purpose.INPUT);
                 Cursor cursor = reader.openCursor(
-                        getPartition(record), new InputPosition(record.position(), -1), scheduling::wake)) {
+                        record.getInput(), new InputPosition(record.position(), -1), scheduling::wake)) {
             scheduling.waitUntil(record.toString(), () -> {
                 Cursor.Batch batch = cursor.poll();
                 return batch != null && batch.next().offset() > record.position() && batches.add(batch.records());
@@ -92,9 +91,5 @@ final class InputRecords {
         }
         FetchedRecords records = batches.get(0);
         return !records.isEmpty() && records.getOffset(0) == record.position() ? records : null;
-    }
-
-    private static TopicPartition getPartition(RecordId record) {
-        return new TopicPartition(record.source(), record.partition());
     }
 }

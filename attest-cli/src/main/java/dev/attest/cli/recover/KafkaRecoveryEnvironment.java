@@ -175,7 +175,7 @@ public final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
                 Payments.IMPORTS,
                 new ImportFormat(
                         ImportContent::hasHandover,
-                        ImportContent::findTakeoverOffset,
+                        ImportContent::findTakeoverOffsets,
                         ImportContent::hasRows,
                         ImportContent::hasTotals,
                         ImportContent::visitIds,

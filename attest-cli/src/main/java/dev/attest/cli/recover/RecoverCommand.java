@@ -37,7 +37,7 @@ public final class RecoverCommand implements Callable<Integer> {
             arity = "0..1",
             paramLabel = "ACTION",
             description =
-                    "apply, retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin or unpin-windows. Without one, only reports.")
+                    "apply, retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin, accept-growth or unpin-windows. Without one, only reports.")
     String action = "";
 
     @Mixin
@@ -66,7 +66,8 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--topic",
             paramLabel = "TOPIC",
-            description = "The input that move-input moves to --offset, or whose record at --offset is removed.")
+            description =
+                    "The input that move-input moves to --offset, or whose record at --offset is removed. TOPIC@N names the added partition N.")
     @Nullable
     String topic;
 
@@ -158,11 +159,12 @@ public final class RecoverCommand implements Callable<Integer> {
                 recovery.apply(this::prepareRepin);
                 recovery.apply(Repin::replaceIdentity);
             }
+            case "accept-growth" -> recovery.apply(Repin::acceptGrowth);
             case "unpin-windows" -> recovery.apply(Repin::unpinWindows);
             default ->
                 throw new IllegalArgumentException(
                         "unknown action '" + action
-                                + "': expected apply, retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin or unpin-windows");
+                                + "': expected apply, retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin, accept-growth or unpin-windows");
         }
         recovery.printSummary();
         return Main.SUCCESS;

@@ -42,6 +42,12 @@ public final class ControlSnapshot {
         return description;
     }
 
+    /** Returns 0 unless {@code topic} is pinned and exists. */
+    int getPartitionCount(String topic) {
+        LogDescription.Topic described = description.topics().get(topic);
+        return described == null ? 0 : described.getPartitionCount();
+    }
+
     List<Identity> getIdentities() {
         return control.getIdentities();
     }

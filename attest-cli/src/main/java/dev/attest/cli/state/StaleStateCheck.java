@@ -1,10 +1,10 @@
 package dev.attest.cli.state;
 
+import dev.attest.log.InputNames;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
-import org.apache.kafka.common.TopicPartition;
 
 /** Keeps a command from answering out of a changelog that has lost commits. */
 final class StaleStateCheck {
@@ -18,14 +18,16 @@ final class StaleStateCheck {
         }
         var offsets = source.getLog()
                 .fetchPublishedOffsets(control.listPinnedTopics().stream()
-                        .map(topic -> new TopicPartition(topic, partition))
+                        .flatMap(topic -> InputNames.listPartitions(
+                                topic, partition, source.getPartitionCount(), control.getPartitionCount(topic))
+                                .stream())
                         .toList())
                 .join();
         CommittedRecord last = source.findConfirmedCommit(partition);
         InputProgress progress =
                 last == null ? InputProgress.INITIAL : last.record().getHeader().progress();
         offsets.forEach((input, published) -> {
-            InputPosition position = progress.positions().get(input.topic());
+            InputPosition position = progress.positions().get(InputNames.formatName(input, partition));
             if (published.offset() > (position == null ? 0 : Math.max(0, position.offset()))) {
                 throw new IllegalStateException("the changelog lacks the commit of offset " + published.offset()
                         + " of " + input + ", and the task is halted, because " + haltReason + ". See docs/runbook.md");

@@ -4,6 +4,7 @@ import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.RebuildStartSearch;
 import dev.attest.log.InputLag;
+import dev.attest.log.InputNames;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -42,7 +43,8 @@ final class CommittedLags {
         if (inputs.isEmpty()) {
             positions
                     .values()
-                    .forEach(progress -> inputs.addAll(progress.positions().keySet()));
+                    .forEach(progress ->
+                            progress.positions().keySet().forEach(name -> inputs.add(InputNames.getTopic(name))));
         }
         if (inputs.isEmpty()) {
             return Map.of();
@@ -55,9 +57,8 @@ final class CommittedLags {
                         .thenCompose(topics -> InputLag.requestLag(
                                 log,
                                 listInputs(topics, inputs, partition, taskCount),
-                                input -> input.partition() == partition
-                                        ? StageOffsets.getProcessedOffset(progress, input.topic())
-                                        : 0))
+                                input -> StageOffsets.getProcessedOffset(
+                                        progress, InputNames.formatName(input, partition))))
                         .exceptionally(failure -> UNKNOWN)
                         .completeOnTimeout(UNKNOWN, TIMEOUT_MS, TimeUnit.MILLISECONDS)));
         Map<Integer, Long> lags = new HashMap<>();
@@ -65,16 +66,13 @@ final class CommittedLags {
         return lags;
     }
 
-    /** An added partition has no task, so it counts for the task with the same remainder of {@code taskCount}. */
     private static List<TopicPartition> listInputs(
             LogDescription description, Set<String> inputs, int task, int taskCount) {
         List<TopicPartition> partitions = new ArrayList<>();
         for (String input : inputs) {
             LogDescription.Topic topic = description.topics().get(input);
-            int partitionCount = Math.max(taskCount, topic == null ? 0 : topic.getPartitionCount());
-            for (int partition = task; partition < partitionCount; partition += taskCount) {
-                partitions.add(new TopicPartition(input, partition));
-            }
+            partitions.addAll(
+                    InputNames.listPartitions(input, task, taskCount, topic == null ? 0 : topic.getPartitionCount()));
         }
         return partitions;
     }

@@ -78,7 +78,7 @@ final class HandoverOptions {
                 new PatternResultFormat(
                         PaymentResults.RESULT_PATTERN,
                         PaymentResults::parsePaymentId,
-                        ImportContent::findTakeoverOffset,
+                        ImportContent::findTakeoverOffsets,
                         groupStart == null || awaitsCutover ? null : groupStart.fetchStartOffsets()));
         if (groupStart != null) {
             groupStart.startThread(/* startsTasks= */ !awaitsCutover, isOldSystemStopped, job.outputTopic, worker);

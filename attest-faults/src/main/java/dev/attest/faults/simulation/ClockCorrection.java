@@ -36,10 +36,11 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
         }
         long limitMs = lastCommit.header().progress().streamTimeMs() + MAX_GAP_MS;
         return producer.getLastEventTimeMs() > limitMs
-                && environment.getTopics().inputs().stream()
-                        .flatMap(topic -> environment
-                                .getPartition(topic, partition)
-                                .readCommitted(history.getFirstUnprocessed(topic, partition))
+                && history.listInputPartitions(partition).stream()
+                        .flatMap(input -> environment
+                                .cluster()
+                                .getPartition(input)
+                                .readCommitted(history.getFirstUnprocessed(input.topic(), input.partition()))
                                 .stream()
                                 .limit(1))
                         .anyMatch(record -> record.timestamp() > limitMs);

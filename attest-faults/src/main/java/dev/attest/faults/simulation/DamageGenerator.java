@@ -158,8 +158,11 @@ final class DamageGenerator {
             case APPEND -> partitions.forEach(partition -> appendForeignRecords(damage, partition));
             case DELETE -> deleteTopic(damage, topic);
             case ADD_PARTITION -> {
-                recordDamage(damage, topic, listTasks());
-                cluster.addPartition(topic);
+                // Every count is a multiple of a single task, and so is no damage.
+                if (environment.scenario().taskCount() > 1) {
+                    recordDamage(damage, topic, listTasks());
+                    cluster.addPartition(topic);
+                }
             }
             case MIRROR -> mirrorTopic(damage, topic);
         }

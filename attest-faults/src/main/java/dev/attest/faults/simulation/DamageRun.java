@@ -93,7 +93,9 @@ final class DamageRun {
                 PrintedLosses.describeKind(noted.detail())
                         .ifPresent(kind -> environment.recorder().note("accepted: " + kind, ""));
                 new PrintedLosses(
-                                environment.getTopics(), environment.scenario().taskCount())
+                                environment.getTopics(),
+                                environment.scenario().taskCount(),
+                                history::listInputPartitions)
                         .parseDeviations(noted.detail())
                         .forEach(oracle::acceptDeviation);
             }

@@ -7,6 +7,7 @@ import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -17,6 +18,8 @@ final class InputProducer {
     private final Environment environment;
     private final Scheduler scheduler;
     private final Set<SimulatedTransaction> openTransactions = new HashSet<>();
+    private UnaryOperator<ProducerRecord<byte[], byte[]>> router = UnaryOperator.identity();
+    private long skippedTimeMs;
     private long maxGapMs;
     private long generation;
     private long lastEventTimeMs;
@@ -34,6 +37,16 @@ final class InputProducer {
 
     void stop() {
         generation++;
+    }
+
+    /** Passes each new record, which has the partition of its task, through {@code value}. */
+    void setRouter(UnaryOperator<ProducerRecord<byte[], byte[]>> value) {
+        router = value;
+    }
+
+    /** Advances the event time of all further records by {@code durationMs}. */
+    void skipEventTime(long durationMs) {
+        skippedTimeMs += durationMs;
     }
 
     /** Returns an upper bound of the valid timestamps that were appended. */
@@ -109,7 +122,8 @@ final class InputProducer {
 
     private ProducerRecord<byte[], byte[]> createInput(int partition) {
         lastEventTimeMs = Workload.START_TIME_MS
+                + skippedTimeMs
                 + scheduler.getMonotonicMs() * environment.scenario().eventTimeRate();
-        return environment.workload().createInput(partition, lastEventTimeMs);
+        return router.apply(environment.workload().createInput(partition, lastEventTimeMs));
     }
 }

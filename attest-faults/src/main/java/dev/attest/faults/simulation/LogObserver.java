@@ -59,6 +59,9 @@ final class LogObserver implements SimulatedCluster.Listener {
         Topics topics = environment.getTopics();
         try {
             if (sessionId != null) {
+                records.stream()
+                        .filter(record -> topics.outputs().contains(record.topic()))
+                        .forEach(environment.workload()::observeOutput);
                 recordTransaction(tornShares.addTransaction(sessionId, records, isCommitted));
                 hasTransaction = true;
             }

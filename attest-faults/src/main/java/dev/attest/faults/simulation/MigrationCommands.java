@@ -110,13 +110,10 @@ final class MigrationCommands {
     /** Starts the tasks that have lost their cut-over with their state at the first retained input, and accepts each plan. */
     void repeatCutover() {
         List<String> lines = new ArrayList<>(List.of("partition,next_offset"));
-        for (int task = 0; task < environment.scenario().taskCount(); task++) {
-            lines.add(task + ","
-                    + environment
-                            .getPartition(PaymentsWorkload.INPUT_TOPIC, task)
-                            .getOffsets()
-                            .start());
-        }
+        environment.cluster().listPartitions().stream()
+                .filter(input -> input.getName().topic().equals(PaymentsWorkload.INPUT_TOPIC))
+                .forEach(input -> lines.add(
+                        input.getName().partition() + "," + input.getOffsets().start()));
         useFile("/positions.csv", lines, (positions, directory) -> repeatCutover(positions));
     }
 

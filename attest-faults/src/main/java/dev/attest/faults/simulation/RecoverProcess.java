@@ -197,7 +197,7 @@ final class RecoverProcess implements RecoveryEnvironment {
                 Payments.IMPORTS,
                 new ImportFormat(
                         ImportContent::hasHandover,
-                        ImportContent::findTakeoverOffset,
+                        ImportContent::findTakeoverOffsets,
                         ImportContent::hasRows,
                         ImportContent::hasTotals,
                         ImportContent::visitIds,

@@ -130,13 +130,50 @@ public final class Simulation {
     static Simulation createForEventTime(long seed, EventTimeWorkload.Topology topology) {
         return new Simulation(
                 seed,
-                random -> Stream.generate(() -> Scenario.draw(random, 2))
-                        .filter(drawn ->
-                                drawn.damage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
-                        .findFirst()
-                        .orElseThrow(),
+                random -> drawAtLatestLevel(random, 2),
                 (random, drawn) -> new EventTimeWorkload(random, topology, drawn.taskCount()),
                 null);
+    }
+
+    /** Like {@link #createForEventTime}, with inputs that gain partitions during the faults. A null {@code topology} selects the payments job. */
+    static Simulation createWithGrowingInputs(
+            long seed, EventTimeWorkload.@Nullable Topology topology, @Nullable Consumer<String> trace) {
+        Simulation simulation = new Simulation(
+                seed,
+                random -> drawAtLatestLevel(random, topology == null ? 1 : 2),
+                (random, drawn) -> topology == null
+                        ? createPayments(random, drawn)
+                        : new EventTimeWorkload(random, topology, drawn.taskCount()),
+                trace);
+        new GrowingInputs(simulation.environment, simulation.fleet, simulation.producer)
+                .scheduleGrowth(simulation.scenario.faultPeriodMs(), topology != null);
+        return simulation;
+    }
+
+    /** Creates a run of the payments job with damage, whose input gains partitions before the first incident. */
+    static Simulation createWithGrowthAndDamage(
+            long seed, Function<Scheduler, DamageProfile> drawDamage, @Nullable Consumer<String> trace) {
+        Simulation simulation = new Simulation(
+                seed,
+                random -> {
+                    DamageProfile damage = drawDamage.apply(random);
+                    return Stream.generate(() -> Scenario.draw(random, damage, 1))
+                            .filter(drawn -> drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
+                            .findFirst()
+                            .orElseThrow();
+                },
+                Simulation::createPayments,
+                trace);
+        GrowingInputs inputs = new GrowingInputs(simulation.environment, simulation.fleet, simulation.producer);
+        simulation.recorder.addInvariant(inputs::growAfterFirstResults);
+        return simulation;
+    }
+
+    private static Scenario drawAtLatestLevel(Scheduler random, int minTaskCount) {
+        return Stream.generate(() -> Scenario.draw(random, minTaskCount))
+                .filter(drawn -> drawn.damage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static PaymentsWorkload createPayments(Scheduler random, Scenario scenario) {

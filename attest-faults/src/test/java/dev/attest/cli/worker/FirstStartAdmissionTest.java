@@ -45,7 +45,7 @@ class FirstStartAdmissionTest {
     private Scheduler scheduler;
     private SimulatedCluster cluster;
     private ResultFormat resultFormat = new PatternResultFormat(
-            PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, ImportContent::findTakeoverOffset, null);
+            PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, ImportContent::findTakeoverOffsets, null);
     private boolean isHeld;
 
     FirstStartAdmissionTest() {
@@ -184,7 +184,7 @@ class FirstStartAdmissionTest {
         resultFormat = new PatternResultFormat(
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
-                ImportContent::findTakeoverOffset,
+                ImportContent::findTakeoverOffsets,
                 partition -> 0);
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");
@@ -194,7 +194,7 @@ class FirstStartAdmissionTest {
         resultFormat = new PatternResultFormat(
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
-                ImportContent::findTakeoverOffset,
+                ImportContent::findTakeoverOffsets,
                 partition -> 1);
         assertAdmitted(new Host("app", "input", "output"));
     }
@@ -205,7 +205,7 @@ class FirstStartAdmissionTest {
         resultFormat = new PatternResultFormat(
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
-                ImportContent::findTakeoverOffset,
+                ImportContent::findTakeoverOffsets,
                 partition -> 0);
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");

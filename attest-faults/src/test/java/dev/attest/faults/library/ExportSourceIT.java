@@ -103,9 +103,9 @@ class ExportSourceIT {
 
     @Test
     void exportsAnApplicationThatAResizedInputHasHalted() throws IOException {
-        try (var application = startWithOnePayment("resized")) {
+        try (var application = startWithOnePayment("resized", 2)) {
             ClusterAdmin.getResult(cluster.getAdmin()
-                    .createPartitions(Map.of("resized-input", NewPartitions.increaseTo(2)))
+                    .createPartitions(Map.of("resized-input", NewPartitions.increaseTo(3)))
                     .all());
             await().atMost(MigratingApplication.TIMEOUT)
                     .untilAsserted(() -> assertThat(
@@ -117,7 +117,11 @@ class ExportSourceIT {
     }
 
     private static MigratingApplication startWithOnePayment(String name) {
-        var application = new MigratingApplication(cluster, directory, name, name, 1);
+        return startWithOnePayment(name, 1);
+    }
+
+    private static MigratingApplication startWithOnePayment(String name, int taskCount) {
+        var application = new MigratingApplication(cluster, directory, name, name, taskCount);
         application.startWorker();
         application.sendPayment(null, "m", "a", 1);
         assertThat(application.readResults(1)).hasSize(1);

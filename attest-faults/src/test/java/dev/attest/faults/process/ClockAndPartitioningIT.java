@@ -160,6 +160,30 @@ class ClockAndPartitioningIT {
     }
 
     @Test
+    void paymentsOfAnUnevenCountAreRejectedAfterGrowthToAMultiple() {
+        try (PaymentsJob job = createJob("uneven", 4)) {
+            job.startWorker("--partitioner=murmur2");
+            sendPayments(job, "a", merchant -> Partitioner.MURMUR2.selectPartition(merchant, 4), Duration.ZERO);
+            job.checkResults();
+            growTopic(job.getInputTopic(), 6);
+            sendPayments(job, "b", merchant -> Partitioner.MURMUR2.selectPartition(merchant, 6), Duration.ZERO);
+            waitForHalts(job, "Increase its partition count to 8");
+
+            growTopic(job.getInputTopic(), 8);
+            sendPayments(job, "b", merchant -> Partitioner.MURMUR2.selectPartition(merchant, 8), Duration.ZERO);
+
+            job.runCommand(
+                            "check",
+                            "--input=" + job.getInputTopic(),
+                            "--output=" + job.getOutputTopic(),
+                            "--partitioner=murmur2")
+                    .requireExitCode(0);
+            assertThat(countAccepted(job)).isEqualTo(2 * MERCHANT_COUNT);
+            assertThat(readResults(job)).anyMatch(result -> new String(result.value(), UTF_8).contains("misrouted"));
+        }
+    }
+
+    @Test
     void lagIncludesAddedInputPartitions() {
         try (PaymentsJob job = createJob("grown-lag", 4);
                 StatusSource source = new StatusSource(cluster.getBootstrapServers(), job.getApplicationId())) {

@@ -79,6 +79,45 @@ class MigrationSimulationTest {
         KILL_COUNTS.accept(fixture.getKillCount());
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void backupOfAGrownInputIsRestoredExactly(long seed) {
+        fixture = new MigrationFixture(seed, directory);
+        fixture.enableKills();
+        int taskCount = 1 + fixture.scheduler.getRandom().nextInt(3);
+        Job old = startOldJob(taskCount);
+        // The input grows before the export, after it, or both.
+        if (seed % 3 != 0) {
+            growInput(taskCount);
+        }
+        Path positions = old.exportState();
+        if (seed % 3 != 1) {
+            growInput(taskCount);
+        }
+        Job next = fixture.new Job("new", "input", "output", taskCount, true);
+        Runnable stopDisturbances = startDisturbances(next);
+
+        next.importBackup(positions);
+        fixture.runCommand(createCutover(createRequest(next, positions, null), seed % 2 == 0));
+
+        stopDisturbances.run();
+        assertThat(fixture.readResults("output", fixture.expectedResults.size()))
+                .containsExactlyInAnyOrderElementsOf(fixture.expectedResults.stream()
+                        .map(MigrationFixture.ExpectedResult::value)
+                        .toList());
+        KILL_COUNTS.accept(fixture.getKillCount());
+    }
+
+    /** The model needs the payments in timestamp order, so they follow the discovery of the partitions. */
+    private void growInput(int addedCount) {
+        for (int count = 0; count < addedCount; count++) {
+            fixture.cluster.addPartition("input");
+        }
+        fixture.scheduler.runFor(2_000);
+        fixture.sendPayments("input", 40);
+        fixture.scheduler.runFor(2_000);
+    }
+
     private void restoreBackup(Procedure procedure, int taskCount) {
         Job old = startOldJob(taskCount);
         Path positions = old.exportState();
@@ -154,7 +193,8 @@ class MigrationSimulationTest {
         fixture.cluster.addListener((sessionId, records) -> {
             if (records.stream()
                     .anyMatch(record -> record.topic().equals("new-import")
-                            && ImportContent.findTakeoverOffset(record.value()).isPresent())) {
+                            && !ImportContent.findTakeoverOffsets(record.value(), 0)
+                                    .isEmpty())) {
                 hasFinalHandover.set(true);
                 next.killWorker();
             }

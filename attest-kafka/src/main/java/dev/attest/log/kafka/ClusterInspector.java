@@ -175,6 +175,11 @@ final class ClusterInspector {
         return Futures.collectValues(states);
     }
 
+    CompletableFuture<Boolean> describesMorePartitions(String name, int partitionCount) {
+        return describeLastPartition(Route.ANY_BROKER, loop.getDefaultPolicy(), name, partitionCount)
+                .thenApply(description -> description.partitions().size() > 1);
+    }
+
     /** Describes partition {@code partitionCount - 1} and the next one, so the response is small for any topic. */
     CompletableFuture<TopicDescription> describeLastPartition(
             Route route, RequestLoop.Policy policy, String name, int partitionCount) {

@@ -6,9 +6,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -50,7 +52,19 @@ final class InternalTopics {
         List<TopicState> inputs = selectUserTopics.apply(topics.inputs());
         List<TopicState> outputs = selectUserTopics.apply(topics.outputs());
         return new InternalTopics(
-                config, topics, inputs.get(0).getPartitionCount(), (outputs.isEmpty() ? inputs : outputs).get(0));
+                config,
+                topics,
+                findTaskCount(config, topics, cluster).orElse(inputs.get(0).getPartitionCount()),
+                (outputs.isEmpty() ? inputs : outputs).get(0));
+    }
+
+    /** Returns the task count that an existing topic of the application shows, or else the configured one. */
+    static OptionalInt findTaskCount(KafkaConfig config, Topics topics, ClusterState cluster) {
+        return Stream.concat(Stream.of(topics.getChangelog()), topics.managed().stream())
+                .flatMap(name -> Stream.ofNullable(cluster.topics().get(name)))
+                .map(topic -> OptionalInt.of(topic.getPartitionCount()))
+                .findFirst()
+                .orElse(config.getTaskCount() > 0 ? OptionalInt.of(config.getTaskCount()) : OptionalInt.empty());
     }
 
     NewTopic defineHeartbeatTopic() {

@@ -9,6 +9,11 @@ public interface KafkaConfig {
     /** Returns the replication factor of internal topics, or -1 if it comes from the first output topic. */
     int getReplicationFactor();
 
+    /** Returns the task count with which internal topics are created, or 0 if it is the inputs' partition count. */
+    default int getTaskCount() {
+        return 0;
+    }
+
     Map<String, Object> getAdminSettings();
 
     Map<String, Object> getConsumerSettings();

@@ -207,6 +207,13 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Boolean> describesMorePartitions(String topic, int partitionCount) {
+        return Futures.translateFailure(
+                "describe the last partition of topic " + topic,
+                () -> inspector.describesMorePartitions(topic, partitionCount));
+    }
+
+    @Override
     public CompletableFuture<Map<Integer, Supplier<CompletableFuture<?>>>> createBrokerProbes() {
         return Futures.translateFailure("list the brokers", partitionCounts::createBrokerProbes);
     }

@@ -42,12 +42,7 @@ final class Provisioner {
         ClusterState cluster = waitFor("check the Kafka cluster", inspector.describeCluster(topics.listAll()));
         List<TopicState> inputs = getUserTopics(cluster, topics.inputs(), "Input");
         getUserTopics(cluster, topics.outputs(), "Output");
-        if (inputs.stream().map(TopicState::getPartitionCount).distinct().count() != 1) {
-            throw config.createException("Input topics must have the same partition count, but have "
-                    + inputs.stream()
-                            .map(input -> input.getName() + "=" + input.getPartitionCount())
-                            .toList());
-        }
+        checkPartitionCounts(inputs, cluster);
         waitFor("check the ACLs", inspector.requireMarkerAcls(topics.outputs()));
         requireSafe(cluster);
         if (!cluster.topics().keySet().containsAll(topics.listAll())) {
@@ -59,6 +54,27 @@ final class Provisioner {
         }
         new SafetyRules(cluster, topics).findWarnings().forEach(LOG::warn);
         return cluster;
+    }
+
+    /** Equal counts that do not fit an existing application are left to its workers, which halt until that is repaired. */
+    private void checkPartitionCounts(List<TopicState> inputs, ClusterState cluster) {
+        int taskCount = InternalTopics.findTaskCount(config, topics, cluster).orElse(0);
+        if (config.getTaskCount() > 0 && config.getTaskCount() != taskCount) {
+            throw config.createException(
+                    "task.count is " + config.getTaskCount() + ", but the application has " + taskCount + " tasks");
+        }
+        boolean areMultiples =
+                taskCount > 0 && inputs.stream().allMatch(input -> input.getPartitionCount() % taskCount == 0);
+        boolean areEqual =
+                inputs.stream().map(TopicState::getPartitionCount).distinct().count() == 1;
+        boolean isNew = !cluster.topics().containsKey(topics.getChangelog());
+        if (!areMultiples && (!areEqual || (isNew && config.getTaskCount() > 0))) {
+            throw config.createException("Input topics must have the same partition count"
+                    + (taskCount > 0 ? ", a multiple of the task count " + taskCount : "") + ", but have "
+                    + inputs.stream()
+                            .map(input -> input.getName() + "=" + input.getPartitionCount())
+                            .toList());
+        }
     }
 
     private List<TopicState> getUserTopics(ClusterState cluster, List<String> names, String role) {

@@ -64,6 +64,7 @@ public final class SimulatedCluster {
     private static final long MAX_THROTTLE_MS = 200;
 
     private final Scheduler scheduler;
+    private final Set<String> compactedTopics = new HashSet<>();
     private final List<SimulatedPeerNetwork> peerNetworks = new ArrayList<>();
     private String clusterId;
     private final Map<String, Topic> topics = new LinkedHashMap<>();
@@ -176,6 +177,14 @@ public final class SimulatedCluster {
         topics.put(name, new Topic(topic.id(), topic.partitions(), maxRecordBytes));
     }
 
+    /** Makes the description of {@code topic} say whether it is compacted. It removes no record. */
+    public void setCompacted(String topic, boolean isCompacted) {
+        compactedTopics.remove(topic);
+        if (isCompacted) {
+            compactedTopics.add(topic);
+        }
+    }
+
     public void addPartition(String topic) {
         List<SimulatedPartition> partitions = getTopic(topic).partitions();
         partitions.add(new SimulatedPartition(this, new TopicPartition(topic, partitions.size())));
@@ -269,8 +278,14 @@ public final class SimulatedCluster {
                         .toList();
                 described.put(
                         name,
-                        new LogDescription.Topic(topic.id(), leaders, topic.maxRecordBytes())
-                                .withTombstoneRetentionMs(tombstoneRetentionMs));
+                        new LogDescription.Topic(
+                                topic.id(),
+                                leaders,
+                                leaders.stream().map(List::of).toList(),
+                                topic.maxRecordBytes(),
+                                compactedTopics.contains(name),
+                                Long.MAX_VALUE,
+                                tombstoneRetentionMs));
             }
         }
         return new LogDescription(clusterId, described);

@@ -123,6 +123,14 @@ public final class SimulatedLog implements Log {
                 () -> cluster.getPartitionCount(topic) > partitionCount);
     }
 
+    @Override
+    public CompletableFuture<Boolean> describesMorePartitions(String topic, int partitionCount) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, "topics"),
+                DELIVERY_TIMEOUT_MS,
+                () -> cluster.getPartitionCount(topic) > partitionCount);
+    }
+
     private CompletableFuture<Long> enqueueAppend(TopicPartition partition, ProducerRecord<byte[], byte[]> record) {
         Append append = new Append(record, new CompletableFuture<>());
         List<Append> queue = queuedAppends.get(partition);

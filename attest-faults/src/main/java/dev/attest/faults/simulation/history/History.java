@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,9 @@ public final class History {
     private final Workload workload;
     private final List<String> inputTopics;
     private final Map<TopicPartition, NavigableMap<Long, ConsumerRecord<byte[], byte[]>>> inputs = new HashMap<>();
+    /** By task, its input partitions beyond the one with its own number, once they have a record. */
+    private final Map<Integer, Set<TopicPartition>> addedPartitions = new HashMap<>();
+
     private final List<TaskSteps> tasks = new ArrayList<>();
     private final Set<CommitOffset> commitOffsets = new HashSet<>();
     private final Map<UUID, WorkerId> workersBySession = new LinkedHashMap<>();
@@ -116,13 +121,27 @@ public final class History {
 
     /** Returns whether the task has a committed input record that no commit covers yet. Requires an intact log. */
     public boolean hasUnprocessedInput(int partition) {
-        return inputTopics.stream()
-                .anyMatch(
-                        topic -> getInputs(topic, partition).ceilingKey(getFirstUnprocessed(topic, partition)) != null);
+        return listInputPartitions(partition).stream()
+                .anyMatch(input -> getInputs(input.topic(), input.partition())
+                                .ceilingKey(getFirstUnprocessed(input.topic(), input.partition()))
+                        != null);
+    }
+
+    /** Returns the task's own partition of each input, and then the added ones that have had a record. */
+    public List<TopicPartition> listInputPartitions(int task) {
+        return Stream.concat(
+                        inputTopics.stream().map(topic -> new TopicPartition(topic, task)),
+                        addedPartitions.getOrDefault(task, Set.of()).stream())
+                .toList();
+    }
+
+    /** Returns the key of a partition's position in a commit, as {@code docs/formats.md} defines it. */
+    private String formatName(String topic, int partition) {
+        return partition < tasks.size() ? topic : topic + "@" + partition;
     }
 
     public long getFirstUnprocessed(String topic, int partition) {
-        return getPosition(getLastCommit(partition), topic);
+        return getPosition(getLastCommit(partition % tasks.size()), formatName(topic, partition));
     }
 
     public @Nullable CommitPoint getLastCommit(int partition) {
@@ -168,6 +187,11 @@ public final class History {
             throw new AssertionError("offset " + record.offset() + " of " + record.topic() + "-" + record.partition()
                     + " is committed after its task has passed it");
         }
+        if (record.partition() >= tasks.size()) {
+            addedPartitions
+                    .computeIfAbsent(record.partition() % tasks.size(), task -> new LinkedHashSet<>())
+                    .add(new TopicPartition(record.topic(), record.partition()));
+        }
         getInputs(record.topic(), record.partition()).put(record.offset(), record);
         unprocessedCount++;
         workload.observeInput(record);
@@ -178,21 +202,22 @@ public final class History {
         int partition = event.partition();
         Step parent = findParent(partition, event.commit());
         SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> covered = new TreeMap<>();
-        for (String topic : inputTopics) {
-            long from = hasSameTopicId(getCommit(parent), event.commit(), topic)
-                    ? getPosition(getCommit(parent), topic)
-                    : 0;
-            long to = getPosition(event.commit(), topic);
+        for (TopicPartition input : listInputPartitions(partition)) {
+            String topic = input.topic();
+            String name = formatName(topic, input.partition());
+            long from =
+                    hasSameTopicId(getCommit(parent), event.commit(), topic) ? getPosition(getCommit(parent), name) : 0;
+            long to = getPosition(event.commit(), name);
             if (to < from) {
-                throw new AssertionError("the position in " + topic + " goes back from " + from + " to " + to);
+                throw new AssertionError("the position in " + input + " goes back from " + from + " to " + to);
             }
             var available = isLogDamaged
                     ? Objects.requireNonNull(fetchedRecords.get(workersBySession.get(event.sessionId())))
-                            .getRecords(new TopicPartition(topic, partition))
-                    : getInputs(topic, partition);
+                            .getRecords(input)
+                    : getInputs(topic, input.partition());
             List<ConsumerRecord<byte[], byte[]>> records =
                     List.copyOf(available.subMap(from, to).values());
-            covered.put(topic, records);
+            covered.put(name, records);
             unprocessedCount -= records.size();
         }
         addStep(partition, new Step(event.commit(), parent, covered, event.outputs()));

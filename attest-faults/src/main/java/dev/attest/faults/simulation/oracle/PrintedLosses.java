@@ -3,6 +3,7 @@ package dev.attest.faults.simulation.oracle;
 import dev.attest.log.Topics;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -10,7 +11,17 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads the losses that a command prints before it applies a plan. Nothing else excuses a difference. */
-public record PrintedLosses(Topics topics, int taskCount) {
+public record PrintedLosses(Topics topics, int taskCount, IntFunction<List<TopicPartition>> partitionsByTask) {
+    /** For inputs with one partition for each task. */
+    public PrintedLosses(Topics topics, int taskCount) {
+        this(
+                topics,
+                taskCount,
+                task -> topics.inputs().stream()
+                        .map(topic -> new TopicPartition(topic, task))
+                        .toList());
+    }
+
     private static final Pattern LOSS =
             Pattern.compile("Accepted: (?:Every task|Task (\\d+)), (\\w+ \\w+)( for [^:]*)?: .*", Pattern.DOTALL);
     private static final Pattern RANGE = Pattern.compile("offsets (\\d+) to (-?\\d+) of ([\\w.-]+)-(\\d+)");
@@ -46,8 +57,9 @@ public record PrintedLosses(Topics topics, int taskCount) {
         return IntStream.range(0, taskCount)
                 .filter(task -> loss.group(1) == null || Integer.parseInt(loss.group(1)) == task)
                 .boxed()
-                .flatMap(task -> inputs.stream()
-                        .map(topic -> new Deviation(kind, new TopicPartition(topic, task), 0, Long.MAX_VALUE)));
+                .flatMap(task -> partitionsByTask.apply(task).stream()
+                        .filter(input -> inputs.contains(input.topic()))
+                        .map(input -> new Deviation(kind, input, 0, Long.MAX_VALUE)));
     }
 
     private static List<Deviation.Kind> listKinds(String lossKind) {

@@ -168,7 +168,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                         .collect(Collectors.toSet());
         acceptances.addAcceptance(
                 deviation.kind(),
-                deviation.input().partition(),
+                deviation.input().partition() % taskCount,
                 committedInputs.getOrDefault(deviation.input(), List.of()).stream()
                         .filter(input ->
                                 input.offset() >= deviation.startOffset() && input.offset() < deviation.endOffset())
@@ -180,7 +180,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
 
     /** Returns the offset after the last record of {@code input} that is in its task's state, or else its start. */
     public long findProcessedEnd(TopicPartition input) {
-        Set<ConsumerRecord<byte[], byte[]>> processed = history.listLineage(input.partition()).stream()
+        Set<ConsumerRecord<byte[], byte[]>> processed = history.listLineage(input.partition() % taskCount).stream()
                 .flatMap(step -> step.listInputs().stream())
                 .map(this::getOriginal)
                 .collect(Collectors.toSet());
@@ -232,8 +232,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                                 .add(content));
             }
             Stream.concat(
-                            topics.inputs().stream()
-                                    .flatMap(topic -> readers.readRecords(new TopicPartition(topic, task)).stream()),
+                            history.listInputPartitions(task).stream()
+                                    .flatMap(input -> readers.readRecords(input).stream()),
                             confirmedImports.values().stream()
                                     .flatMap(List::stream)
                                     .filter(input -> input.partition() == task))

@@ -45,6 +45,7 @@ public final class EventTimeWorkload implements Workload {
     private final SortedMap<Long, ConsumerRecord<byte[], byte[]>> inputsByTime = new TreeMap<>();
     private final Map<String, List<String>> actualResults = new TreeMap<>();
     private long lastTimestampMs;
+    private boolean areKeysHashed;
 
     public EventTimeWorkload(Scheduler scheduler, Topology topology, int taskCount) {
         this.scheduler = scheduler;
@@ -66,7 +67,7 @@ public final class EventTimeWorkload implements Workload {
     public ProducerRecord<byte[], byte[]> createInput(int partition, long eventTimeMs) {
         lastTimestampMs = Math.max(lastTimestampMs + 1, eventTimeMs);
         boolean isRow = topology != Topology.TWO_STAGES && scheduler.drawChance(0.3);
-        int target = isRow || topology == Topology.MERGED_INPUTS
+        int target = isRow || areKeysHashed || topology == Topology.MERGED_INPUTS
                 ? partition
                 : scheduler.getRandom().nextInt(taskCount);
         return new ProducerRecord<>(
@@ -77,6 +78,12 @@ public final class EventTimeWorkload implements Workload {
                 isRow && scheduler.drawChance(0.3)
                         ? null
                         : (partition + "," + scheduler.drawLogUniform(100)).getBytes(UTF_8));
+    }
+
+    @Override
+    public Partitioner usePartitioner() {
+        areKeysHashed = true;
+        return Partitioner.MURMUR2;
     }
 
     private String findKey(int partition, int index) {
@@ -188,7 +195,7 @@ public final class EventTimeWorkload implements Workload {
         String key = new String(record.key(), UTF_8);
         if (record.topic().equals(EventTimeApplication.ROWS.name())) {
             String value = record.value() == null ? null : new String(record.value(), UTF_8);
-            models.get(record.partition()).applyRow(key, value, record.timestamp());
+            models.get(record.partition() % taskCount).applyRow(key, value, record.timestamp());
             return;
         }
 

@@ -14,6 +14,8 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -44,6 +47,9 @@ final class PaymentsModel implements TaskModel {
 
     private final Duration window;
     private final List<Payment> payments;
+
+    private final ResultRanks resultRanks;
+
     private final List<String> importedMerchants;
     private final ToIntFunction<ConsumerRecord<byte[], byte[]>> outputPartitioner;
     private final Map<SeenId, Long> timestampsMs = new HashMap<>();
@@ -54,12 +60,14 @@ final class PaymentsModel implements TaskModel {
     PaymentsModel(
             Duration window,
             List<Payment> payments,
+            ResultRanks resultRanks,
             List<String> importedMerchants,
             ToIntFunction<ConsumerRecord<byte[], byte[]>> outputPartitioner) {
         this.importedMerchants = importedMerchants;
         this.outputPartitioner = outputPartitioner;
         this.window = window;
         this.payments = payments;
+        this.resultRanks = resultRanks;
     }
 
     @Override
@@ -81,8 +89,7 @@ final class PaymentsModel implements TaskModel {
         List<Result> results = new ArrayList<>();
         Map<Integer, Deque<ConsumerRecord<byte[], byte[]>>> queues = outputs.stream()
                 .collect(Collectors.groupingBy(ConsumerRecord::partition, Collectors.toCollection(ArrayDeque::new)));
-        for (ConsumerRecord<byte[], byte[]> input :
-                inputs.values().stream().flatMap(List::stream).toList()) {
+        for (ConsumerRecord<byte[], byte[]> input : orderInputs(inputs, outputs)) {
             if (!PaymentsWorkload.isPayment(input)) {
                 if (input.value() != null && ImportContent.hasTotals(input.value())) {
                     String batch = new String(input.value(), ISO_8859_1);
@@ -115,6 +122,36 @@ final class PaymentsModel implements TaskModel {
                 queues.values().stream().mapToInt(Deque::size).sum(),
                 () -> "the number of results without an input");
         return results;
+    }
+
+    /**
+     * Follows the results where a commit has payments of several partitions, since their order depends on the fetches. Each
+     * partition keeps its own order, and a replay without results must have the order of the original ones.
+     */
+    private List<ConsumerRecord<byte[], byte[]>> orderInputs(
+            SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> inputs,
+            List<ConsumerRecord<byte[], byte[]>> outputs) {
+        List<ConsumerRecord<byte[], byte[]>> ordered = new ArrayList<>();
+        Map<Integer, Deque<ConsumerRecord<byte[], byte[]>>> queues = new TreeMap<>();
+        for (ConsumerRecord<byte[], byte[]> input :
+                inputs.values().stream().flatMap(List::stream).toList()) {
+            if (PaymentsWorkload.isPayment(input)) {
+                queues.computeIfAbsent(input.partition(), absent -> new ArrayDeque<>())
+                        .add(input);
+            } else {
+                ordered.add(input);
+            }
+        }
+        for (ConsumerRecord<byte[], byte[]> output : outputs) {
+            resultRanks.addResult(output);
+        }
+        ToLongFunction<Deque<ConsumerRecord<byte[], byte[]>>> rank = queue -> resultRanks.getRank(queue.element());
+        while (!queues.isEmpty()) {
+            ordered.add(Collections.min(queues.values(), Comparator.comparingLong(rank))
+                    .remove());
+            queues.values().removeIf(Deque::isEmpty);
+        }
+        return ordered;
     }
 
     /** Omits the input offset, which differs on a mirror. */

@@ -52,6 +52,7 @@ public final class PaymentsWorkload implements Workload {
     private final Map<String, String> merchantsByPrefix = new HashMap<>();
     private ApplicationProgram program;
     private final Map<Integer, List<Payment>> paymentsByPartition = new HashMap<>();
+    private final Map<Integer, ResultRanks> resultRanks = new HashMap<>();
     private final Set<String> generatedIds = new HashSet<>();
     private final Map<Integer, List<String>> importedMerchants = new HashMap<>();
     private @Nullable ResultFormat resultFormat;
@@ -96,7 +97,7 @@ public final class PaymentsWorkload implements Workload {
         resultFormat = new PatternResultFormat(
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
-                ImportContent::findTakeoverOffset,
+                ImportContent::findTakeoverOffsets,
                 startOffsets);
         return this;
     }
@@ -140,7 +141,9 @@ public final class PaymentsWorkload implements Workload {
 
     @Override
     public int getSourcePartition(ConsumerRecord<byte[], byte[]> output) {
-        return outputPartitionCount == taskCount ? output.partition() : PaymentsModel.parseSourcePartition(output);
+        return outputPartitionCount == taskCount
+                ? output.partition()
+                : PaymentsModel.parseSourcePartition(output) % taskCount;
     }
 
     /** Precedes the first result. */
@@ -186,6 +189,11 @@ public final class PaymentsWorkload implements Workload {
         return Partitioner.HASHES.get(merchantCount % Partitioner.HASHES.size());
     }
 
+    @Override
+    public Partitioner usePartitioner() {
+        return getPartitioner();
+    }
+
     /** Lets the workers that start from now on wait for a cut-over. */
     public void awaitCutover() {
         program = new ApplicationProgram(
@@ -200,14 +208,30 @@ public final class PaymentsWorkload implements Workload {
 
     private int selectOutputPartition(ConsumerRecord<byte[], byte[]> input) {
         return outputPartitionCount == taskCount
-                ? input.partition()
+                ? input.partition() % taskCount
                 : Utils.toPositive(Utils.murmur2(input.key())) % outputPartitionCount;
     }
 
     @Override
     public TaskModel createModel(int partition) {
         return new PaymentsModel(
-                window, getPayments(partition), getImportedMerchants(partition), this::selectOutputPartition);
+                window,
+                getPayments(partition),
+                getResultRanks(partition),
+                getImportedMerchants(partition),
+                this::selectOutputPartition);
+    }
+
+    private ResultRanks getResultRanks(int task) {
+        return resultRanks.computeIfAbsent(task, absent -> new ResultRanks());
+    }
+
+    @Override
+    public void observeOutput(ConsumerRecord<byte[], byte[]> record) {
+        // A test's own payments have no index.
+        if (record.headers().lastHeader(INDEX_HEADER) != null) {
+            getResultRanks(getSourcePartition(record)).addResult(record);
+        }
     }
 
     @Override
@@ -222,7 +246,7 @@ public final class PaymentsWorkload implements Workload {
     /** Returns the ID, as {@link TraceableIds#findIds} gives it, of the payment in {@code input}. */
     public String getPaymentId(ConsumerRecord<byte[], byte[]> input) {
         return TraceableIds.removePadding(
-                getPayments(input.partition()).get(getIndex(input)).id());
+                getPayments(input.partition() % taskCount).get(getIndex(input)).id());
     }
 
     /** Returns whether {@code id} was generated, as opposed to read from torn or damaged bytes. */

@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation.workload;
 
+import dev.attest.api.Partitioner;
 import dev.attest.control.ResultFormat;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.testkit.simulation.Scheduler;
@@ -24,6 +25,11 @@ public interface Workload {
     /** Returns a new input record for {@code partition} whose timestamp is near {@code eventTimeMs}. */
     ProducerRecord<byte[], byte[]> createInput(int partition, long eventTimeMs);
 
+    /** Makes {@link #createInput} choose keys that the returned hash puts in the record's partition. */
+    default Partitioner usePartitioner() {
+        throw new UnsupportedOperationException("the keys of this workload follow no partitioner");
+    }
+
     /** Returns the partition of the task that wrote {@code output}. */
     int getSourcePartition(ConsumerRecord<byte[], byte[]> output);
 
@@ -43,6 +49,9 @@ public interface Workload {
 
     /** Tells the models that offsets can be reused from now on, and that a task can repeat its results. */
     default void markLogDamaged() {}
+
+    /** Sees each output record when its transaction is decided, even if the changelog has lost its commit. */
+    default void observeOutput(ConsumerRecord<byte[], byte[]> record) {}
 
     /** Sees each input record when it is committed. */
     default void observeInput(ConsumerRecord<byte[], byte[]> record) {}

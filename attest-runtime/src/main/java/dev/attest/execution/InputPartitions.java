@@ -1,0 +1,71 @@
+package dev.attest.execution;
+
+import dev.attest.api.Partitioner;
+import dev.attest.control.InputGrowth;
+import dev.attest.log.InputNames;
+import dev.attest.program.ExecutionContext;
+import dev.attest.program.LogQueries;
+import dev.attest.program.ProcessingException;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions of one input that one execution reads: that with the task's number, and each added one with the same remainder. */
+final class InputPartitions {
+    private final String topic;
+    private final int taskCount;
+    private final int partitionCount;
+    private final List<TopicPartition> partitions;
+    private final boolean needsKnownPartitioner;
+
+    InputPartitions(String topic, int taskCount, ExecutionContext context) {
+        this.topic = topic;
+        this.taskCount = taskCount;
+        LogQueries queries = context.queries();
+        // The previous owner can have seen partitions that this worker's metadata still lacks.
+        List<TopicPartition> committed = InputNames.listPartitions(topic, context.partition(), context.progress());
+        int committedCount = (committed.get(committed.size() - 1).partition() / taskCount + 1) * taskCount;
+        partitionCount = Math.max(committedCount, queries.getInputPartitionCount(topic));
+        partitions = InputNames.listPartitions(topic, context.partition(), taskCount, partitionCount);
+        needsKnownPartitioner = partitionCount > taskCount && partitionCount > queries.getPinnedPartitionCount(topic);
+    }
+
+    String getTopic() {
+        return topic;
+    }
+
+    /** Returns the count of the whole topic. */
+    int getPartitionCount() {
+        return partitionCount;
+    }
+
+    List<TopicPartition> listPartitions() {
+        return partitions;
+    }
+
+    /** Returns whether the input has added partitions, and no operator has vouched for its producers' partitioner. */
+    boolean needsKnownPartitioner() {
+        return needsKnownPartitioner;
+    }
+
+    /** Halts the task if the input {@link #needsKnownPartitioner}, and none fits {@code evidence}. */
+    void checkEvidence(PartitionerEvidence evidence) {
+        if (needsKnownPartitioner && evidence.isRefuted()) {
+            throw ProcessingException.createRefusal(
+                    InputGrowth.describeUnknownPartitioner(topic, partitionCount, taskCount) + ". "
+                            + InputGrowth.ACCEPTANCE_ADVICE);
+        }
+    }
+
+    /** Returns why the record with {@code key} must not be processed here, or null. */
+    @Nullable
+    String findMisrouting(PartitionerEvidence evidence, byte[] key) {
+        if (!needsKnownPartitioner || evidence.isRefuted() || evidence.hasCandidateFor(key)) {
+            return null;
+        }
+        Partitioner hash = evidence.getCandidates().get(0);
+        return "the record is misrouted: the earlier keys of its task agree with partitioner " + hash
+                + ", which puts its key in partition " + hash.selectPartition(key, partitionCount)
+                + ". Its producer can have used a partition count that is no multiple of " + taskCount;
+    }
+}
