@@ -211,7 +211,7 @@ public final class CompleteTransaction {
                         task,
                         List.of(),
                         tear.description() + ", and Kafka has deleted " + loss)));
-        if (tear.needsReceipt() && LostCommits.hasLostReceipt(log, task)) {
+        if (LostCommits.mayHaveLostRepair(log, task, tear)) {
             log.addImpliedLoss(new Loss(
                     Loss.Kind.REPEATED_RESULTS,
                     task,

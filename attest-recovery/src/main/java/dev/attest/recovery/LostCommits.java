@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.audit.Tear;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.LostCommitCheck;
 import dev.attest.audit.NamedResultSearch;
@@ -194,7 +195,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                         > (last == null ? 0 : 1);
     }
 
-    private static boolean hasLaterElection(DamagedLog log, int task) {
+    static boolean hasLaterElection(DamagedLog log, int task) {
         CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
         long commitOffset = last == null ? 0 : last.offset();
         TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
@@ -217,6 +218,11 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
 
     static boolean hasEvidence(DamagedLog log, int partition) {
         return findEvidence(log, partition).describeLoss() != null;
+    }
+
+    /** Returns whether the changelog has lost records after {@code tear}, which can include its repair. */
+    static boolean mayHaveLostRepair(DamagedLog log, int partition, Tear tear) {
+        return tear.needsReceipt() && (hasLostReceipt(log, partition) || (hasLaterElection(log, partition) && findEvidence(log, partition).inOutput() != null));
     }
 
     /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */

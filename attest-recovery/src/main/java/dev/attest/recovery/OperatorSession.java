@@ -129,9 +129,16 @@ final class OperatorSession implements AutoCloseable {
             } catch (LogDamageException e) {
                 throw new RefusalException(String.valueOf(e.getMessage()));
             }
+            if (LostCommits.mayHaveLostRepair(log, partition, tear)) {
+                throw new RefusalException("task " + partition + ": " + tear.description() + ", and " + changelog
+                        + " has lost later records, which can include its repair. 'attest recover complete-transaction'"
+                        + " commits its aborted results, which can repeat them");
+            }
         }
-        if (tear.needsReceipt()) {
-            tear = addReceiptOrigin(tear, passed, acceptsLoss);
+        // A receipt whose record is lost is not replaced, because it is the evidence of that loss.
+        WriteReceipt.Origin origin = tear.needsReceipt() ? LostCommits.findReceiptOrigin(log, partition, passed.getOffset()) : null;
+        if (origin != null) {
+            tear = tear.withReceiptOrigin(origin);
         }
         try {
             log.waitForResult("the repair of a transaction in " + changelog, session.commitRepair(tear));
@@ -145,21 +152,6 @@ final class OperatorSession implements AutoCloseable {
                         : ", but Kafka has deleted " + String.join(", and ", tear.losses()) + "."));
         hasRepaired = true;
         return passBarrier();
-    }
-
-    /** A receipt whose record is lost is not replaced, because it is the evidence of that loss. */
-    private Tear addReceiptOrigin(Tear tear, PassedBarrier passed, boolean acceptsLoss) {
-        int partition = changelog.partition();
-        WriteReceipt.Origin origin = LostCommits.findReceiptOrigin(log, partition, passed.getOffset());
-        if (origin != null) {
-            return tear.withReceiptOrigin(origin);
-        }
-        if (!acceptsLoss) {
-            throw new RefusalException("task " + partition + ": " + tear.description() + ", and " + changelog
-                    + " has lost later records, which can include its repair. 'attest recover complete-transaction'"
-                    + " commits its aborted results, which can repeat them");
-        }
-        return tear;
     }
 
     private PassedBarrier passBarrier() {

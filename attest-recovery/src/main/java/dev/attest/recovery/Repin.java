@@ -267,6 +267,9 @@ public final class Repin {
         if (last != null && (isSameCluster || hasCurrentId(log, last))) {
             addDeletedResults(log, partition, last.progress(), formerIds);
         }
+        if (isSameCluster) {
+            addDeletedInputs(log, partition, progress, formerIds);
+        }
         String reason;
         HaltCause cause = new HaltCause.Unspecified();
         boolean isRecreated = formerIds.containsKey(changelog)
@@ -321,6 +324,27 @@ public final class Repin {
         ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.addAppend("halt task " + partition + ": " + reason, halt);
         return true;
+    }
+
+    /** Without a position in a recreated input, no move prints its loss. But lost commits can have started that input. */
+    private static void addDeletedInputs(DamagedLog log, int task, InputProgress progress, Map<String, UUID> formerIds) {
+        Agreement agreement = log.getControl().getAgreement();
+        new TreeMap<>(formerIds).forEach((topic, formerId) -> {
+            LogDescription.Topic current = log.getDescription().topics().get(topic);
+            if (current != null
+                    && !current.id().equals(formerId)
+                    && agreement != null
+                    && agreement.getDefinition().isInput(topic)
+                    && !progress.positions().containsKey(topic)
+                    && LostCommits.hasLaterElection(log, task)) {
+                log.addImpliedLoss(new Loss(
+                        Loss.Kind.MISSING_RESULTS,
+                        task,
+                        List.of(),
+                        topic + " was recreated, and an election follows the task's last commit. If lost commits had started that"
+                                + " input, the state lacks the records of the former topic"));
+            }
+        });
     }
 
     /** Adds the results that were in a deleted output, and that no task writes again. An earlier repin has accepted a pinned one. */

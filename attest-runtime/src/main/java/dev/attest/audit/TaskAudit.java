@@ -195,6 +195,11 @@ public final class TaskAudit {
         check.startSharedSearch(scope, sharedTopics);
     }
 
+    /** Returns whether the changelog can have lost records, after the result of {@link #startAcquisition}. */
+    public boolean hasChangelogElection() {
+        return Objects.requireNonNull(orphanScope).hasElection();
+    }
+
     /** Returns whether the task may run. Throws {@link LogDamageException} if it has lost results. */
     public boolean pollAcquisition() {
         nextRoundMs = Clock.computeNextTickMs(scheduling.getNowMs() + TICK_MS, TICK_MS);

@@ -287,6 +287,18 @@ public final class EvidenceVerification {
                 && check.pollReceipt(groupOffsets.getResult(), changelogId);
     }
 
+    /** Advances only the searches for the results of lost commits, and returns whether they have ended or are not needed. */
+    boolean pollOrphanSearches(PassedBarrier barrier) {
+        pollOutputEnds(barrier);
+        return check != null && (!getAudit().hasChangelogElection() || check.pollSearches());
+    }
+
+    /** Requires that {@link #pollOrphanSearches} has returned true. If this is true, {@link #poll} ends with a finding. */
+    boolean hasOrphanResults() {
+        LostCommitCheck ended = Objects.requireNonNull(check);
+        return getAudit().hasChangelogElection() && (ended.findOutputEvidence() != null || ended.findIndirectEvidence() != null);
+    }
+
     /** Requires that {@link #pollReceipt} has returned true. If this is true, {@link #poll} ends with a finding. */
     boolean hasLostReceipt() {
         return Objects.requireNonNull(check).hasLostReceipt();

@@ -40,6 +40,10 @@ public final class Follower implements AutoCloseable {
     private long retryAtMs = Long.MIN_VALUE;
     private long nextAuditMs = Long.MIN_VALUE;
     private long appliedCount;
+
+    /** The offset from which this follower has rebuilt the copy, if it has. */
+    private long rebuildOffset = Long.MAX_VALUE;
+
     private boolean isInsideRewrite;
     private long progressCount;
     private long diskWaitStartMs = Long.MAX_VALUE;
@@ -266,6 +270,7 @@ public final class Follower implements AutoCloseable {
             }
             if (last == null) {
                 copy.open().planRebuild(lastLogged);
+                rebuildOffset = startOffset;
             }
             chain = new ChainCheck(changelog.partition(), last);
             reader = new CommitReader(changelog, startOffset);
@@ -323,6 +328,19 @@ public final class Follower implements AutoCloseable {
             retryAtMs = host.getNowMs() + RETRY_DELAY_MS;
             return -1;
         }
+    }
+
+    /**
+     * Discards a copy that is incomplete at {@code last}, and returns true, unless it was rebuilt from that commit's rebuild start.
+     * An earlier rebuild can have started for a later commit, which the changelog has lost since.
+     */
+    boolean restartRebuild(CommitHeader last) {
+        if (rebuildOffset <= last.rebuildStart().offset() || isInsideRewrite) {
+            return false;
+        }
+        copy.markDamaged("its rebuild began after commit " + last.rebuildStart().sequence() + ", where a rebuild starts");
+        reset();
+        return true;
     }
 
     /** Stops reading. The next {@link #advance} starts from the commit that the copy has then. */

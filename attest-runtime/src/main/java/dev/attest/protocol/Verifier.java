@@ -181,6 +181,10 @@ public final class Verifier {
         lastProgressMs = scheduling.getNowMs();
         Replica copy = follower.getCopy();
         CommitPoint last = copy.getLastCommit();
+        if (last != null && !copy.open().isComplete() && follower.restartRebuild(last.header())) {
+            hasFailed = true;
+            return null;
+        }
         if (last != null && copy.open().needsAudit()) {
             changelog.checkLogStart(offsets.getResult().start(), last.header());
             scheduling.scheduleStep(MigrationReader.AUDIT_CHECK_INTERVAL_MS);
@@ -226,7 +230,11 @@ public final class Verifier {
                         waitFor("its write receipt in the consumer group");
                         return false;
                     }
-                    if (evidence.hasLostReceipt()) {
+                    if (!evidence.pollOrphanSearches(passed)) {
+                        waitFor("the search for the results of lost commits");
+                        return false;
+                    }
+                    if (evidence.hasLostReceipt() || evidence.hasOrphanResults()) {
                         // The lost records can include a repair. The evidence check halts the task.
                         return true;
                     }

@@ -1,5 +1,15 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.log.Topics;
@@ -15,6 +25,14 @@ final class Assumptions {
     private boolean hasLostInput;
     private boolean looksNew;
     private boolean hasStartedAsNew;
+
+    /** By task and by the offset of each of its commits, the ends of all changelogs at that time. */
+    private final Map<Integer, NavigableMap<Long, List<Long>>> changelogEnds = new HashMap<>();
+
+    /** By task, those ends at its first lost commit, until it halts or runs. */
+    private final Map<Integer, List<Long>> endsAtLostCommit = new HashMap<>();
+
+    private boolean hasUnattributableResults;
 
     Assumptions(Environment environment, Fleet fleet) {
         this.environment = environment;
@@ -45,7 +63,63 @@ final class Assumptions {
                         && !partition.readCommitted(0).isEmpty());
     }
 
+    private SimulatedPartition getChangelog(int task) {
+        return environment.getPartition(environment.getTopics().getChangelog(), task);
+    }
+
+    private IntStream streamTasks() {
+        return IntStream.range(0, environment.scenario().taskCount());
+    }
+
+    private void observeLostCommits(Event event) {
+        if (event instanceof Event.Committed committed) {
+            changelogEnds
+                    .computeIfAbsent(committed.partition(), task -> new TreeMap<>())
+                    .put(committed.commit().offset(), streamTasks().mapToObj(task -> getChangelog(task).getOffsets().end()).toList());
+        } else if (event instanceof Event.LogDamaged damaged && damaged.kind().equals("TRUNCATE_CHANGELOG")) {
+            changelogEnds.forEach((task, ends) -> {
+                // A commit whose marker is lost counts too.
+                var lost = ends.tailMap(getChangelog(task).getLastStableOffset(), true);
+                lost.values().stream().findFirst().ifPresent(first -> endsAtLostCommit.put(task, first));
+                lost.clear();
+            });
+        } else if (event instanceof Event.ControlAppended appended && appended.record() instanceof ControlRecord.Halt halt) {
+            endsAtLostCommit.remove(halt.partition());
+        } else if (event instanceof Event.Verified verified) {
+            int task = verified.copy().partition();
+            List<Long> ends = endsAtLostCommit.remove(task);
+            hasUnattributableResults |= ends != null
+                    && hasSharedOutput()
+                    && streamTasks().anyMatch(other -> other != task && !reachesBack(getChangelog(other), ends.get(other)));
+        }
+    }
+
+    private boolean hasSharedOutput() {
+        Topics topics = environment.getTopics();
+        return !(environment.workload() instanceof PaymentsWorkload payments && payments.getResultFormat() != null)
+                && topics.outputs().stream()
+                        .anyMatch(topic -> topics.managed().contains(topic)
+                                || cluster.listPartitions().stream().filter(partition -> partition.getName().topic().equals(topic)).count()
+                                        != environment.scenario().taskCount());
+    }
+
+    /** Returns whether {@code changelog} has its start, or a whole interval between two audit checkpoints, below {@code offset}. */
+    private static boolean reachesBack(SimulatedPartition changelog, long offset) {
+        return changelog.getOffsets().start() == 0
+                || changelog.readUncommitted(0).stream()
+                                .filter(record -> record.offset() < offset && Arrays.equals(record.key(), "audit".getBytes(StandardCharsets.UTF_8)))
+                                .count()
+                        >= 2;
+    }
+
+    /** Returns the name of a false assumption under which results can repeat, or null. Nothing else is excluded with it. */
+    @Nullable
+    String findFalseRepeatAssumption() {
+        return hasUnattributableResults ? "a task with lost commits and a shared output was down for longer than the truncation delay" : null;
+    }
+
     void observeEvent(Event event) {
+        observeLostCommits(event);
         if (event instanceof Event.LogDamaged damaged) {
             hasLostInput |= damaged.kind().endsWith("_INPUT");
         } else if (event instanceof Event.IncidentEnded) {

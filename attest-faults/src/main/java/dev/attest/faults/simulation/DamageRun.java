@@ -296,6 +296,9 @@ final class DamageRun {
     private List<ResultOracle.Difference> requireNoWrongResult() {
         endRunIfFalse(assumptions.findFalseSafetyAssumption());
         List<ResultOracle.Difference> differences = oracle.listDifferences();
+        if (differences.stream().anyMatch(ResultOracle.Difference::isFinal)) {
+            endRunIfFalse(assumptions.findFalseRepeatAssumption());
+        }
         differences.stream()
                 .filter(ResultOracle.Difference::isFinal)
                 .forEach(difference -> simulation.failProperty("NoWrongResult", difference.description()));

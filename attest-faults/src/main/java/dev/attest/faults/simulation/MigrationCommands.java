@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import java.util.stream.IntStream;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
@@ -67,7 +68,7 @@ final class MigrationCommands {
     void importTotals(boolean awaitsCutover, boolean isLogDamaged) {
         this.isLogDamaged = isLogDamaged;
         useFile(
-                "/totals-" + fileCount++ + ".csv",
+                formatFileName(fileCount++),
                 payments.createImportLines(),
                 (file, directory) -> runCommands(file, directory, awaitsCutover));
     }
@@ -90,15 +91,17 @@ final class MigrationCommands {
         }
     }
 
+    private static String formatFileName(int index) {
+        return "/totals-" + index + ".csv";
+    }
+
+    private Importer.Request createImportRequest(List<Path> files, Path progressDirectory) {
+        return new Importer.Request(
+                applicationId, PaymentsWorkload.INPUT_TOPIC, files, payments.getPartitioner(), progressDirectory, TIMEOUT, 1);
+    }
+
     private void runCommands(Path file, Path progressDirectory, boolean awaitsCutover) {
-        var request = new Importer.Request(
-                applicationId,
-                PaymentsWorkload.INPUT_TOPIC,
-                List.of(file),
-                payments.getPartitioner(),
-                progressDirectory,
-                TIMEOUT,
-                1);
+        var request = createImportRequest(List.of(file), progressDirectory);
         boolean mayStayOpen = !awaitsCutover && scheduler.drawChance(0.2);
         runCommand("import", cluster -> Importer.importFiles(cluster, request, output), mayStayOpen);
         if (awaitsCutover) {
@@ -114,15 +117,18 @@ final class MigrationCommands {
                 .filter(input -> input.getName().topic().equals(PaymentsWorkload.INPUT_TOPIC))
                 .forEach(input -> lines.add(
                         input.getName().partition() + "," + input.getOffsets().start()));
-        useFile("/positions.csv", lines, (positions, directory) -> repeatCutover(positions));
+        useFile("/positions.csv", lines, this::repeatCutover);
     }
 
-    private void repeatCutover(Path positions) {
+    private void repeatCutover(Path positions, Path directory) {
         Set<String> acceptedHashes = new HashSet<>();
         long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
         tryProcess(
                 "cutover",
                 cluster -> {
+                    // Damage can have removed the end of an import, whose receipts then block the cut-over.
+                    List<Path> files = IntStream.range(0, fileCount).mapToObj(index -> positions.resolveSibling(formatFileName(index))).toList();
+                    Importer.abandonFiles(cluster, createImportRequest(files, directory), output);
                     while (true) {
                         try {
                             createCutover(positions, List.of(), acceptedHashes).run(cluster);

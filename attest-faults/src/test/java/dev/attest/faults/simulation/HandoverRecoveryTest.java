@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.recovery.Recovery;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,6 +108,16 @@ class HandoverRecoveryTest extends RecoveryTestBase {
         runAction(RecoveryTestBase::resumeTask);
 
         assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void repinPrintsThatALostTakeoverCanHaveReadTheDeletedInput() {
+        commitHeldInput();
+        environment.getPartition(environment.getTopics().getChangelog(), 0).electLeader();
+        recreateTopic(input);
+
+        assertThatThrownBy(() -> new RecoverProcess(environment, fleet, history, machine.getDisk()).runCommand(Set.of(), Recovery::resumeTasks))
+                .hasMessageContaining("the state lacks the records of the former topic");
     }
 
     @Test

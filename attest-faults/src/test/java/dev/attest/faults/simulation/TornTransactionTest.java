@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord;
@@ -439,6 +440,28 @@ class TornTransactionTest extends LoadedFleetTestBase {
     @Override
     void prepareEnvironment() {
         environment.cluster().createTopic(environment.getTopics().outputs().get(0), 1, 1 << 20);
+    }
+
+    @Test
+    void repairWhoseOnlyEvidenceIsItsResultIsRepeatedOnlyByTheOperator() {
+        startWorkers(1, 0, taskCount, 10_000);
+        stopWorkerAtConflict(true, partition -> !isChangelog(partition));
+        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        long repairOffset = changelog.getOffsets().end();
+        int tornCount = listResults(0).size();
+        fleet.machines().get(0).setEnabled(true);
+        assertThat(scheduler.runUntil(() -> listResults(0).size() > tornCount, RECOVERY_DURATION_MS)).isTrue();
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        List<Long> results = listResults(0);
+
+        changelog.truncateTo(repairOffset);
+        environment.cluster().getGroupOffsets().clear();
+        runFor(RECOVERY_DURATION_MS);
+
+        assertThat(listResults(0)).isEqualTo(results);
+        assertThat(readLastHaltReason()).contains("whose results are in");
+        assertThatThrownBy(() -> runAction(TornTransactionTest::resumeTask)).hasMessageContaining("can include its repair");
+        assertThat(listResults(0)).isEqualTo(results);
     }
 
     private void tearTransaction(boolean isCommitDurable, boolean isChangelogAborted) {

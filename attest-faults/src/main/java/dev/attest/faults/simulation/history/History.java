@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation.history;
 
+import dev.attest.store.InputProgress;
 import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.workload.Result;
 import dev.attest.faults.simulation.workload.TaskModel;
@@ -256,6 +257,10 @@ public final class History {
 
     /** Returns the latest step with the state of {@code header}, and with as many of its offsets and attributes as possible. */
     private @Nullable Step findSource(int partition, CommitHeader header) {
+        // The first record of an export can have the digest of the empty state.
+        if (header.progress().equals(InputProgress.INITIAL)) {
+            return null;
+        }
         Comparator<Step> bySimilarity = Comparator.<Step>comparingLong(step -> inputTopics.stream()
                         .filter(topic ->
                                 getUnmarkedOffset(step.commit.header(), topic) == getUnmarkedOffset(header, topic))

@@ -271,7 +271,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                 Content content = getContent(record);
                 if (!missingCounts.containsKey(content)) {
                     checkOrphan(record, content, content.causes);
-                } else if (isResultOfLostInput(record)) {
+                } else if (isResultOfLostInput(record) || (missingCounts.get(content) <= 0 && followsPresentState(record, content))) {
                     checkOrphan(
                             record,
                             content,
@@ -317,6 +317,16 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                     && step.listInputs().stream()
                             .map(ResultOracle.this::getOriginal)
                             .noneMatch(steps::containsKey);
+        }
+
+        /** Returns whether an abandoned state has written {@code record} after every equal result of the present one. */
+        private boolean followsPresentState(ConsumerRecord<byte[], byte[]> record, Content content) {
+            Step step = writingSteps.get(record);
+            return step != null
+                    && !lineageSteps.contains(step)
+                    && content.writingSteps.stream()
+                            .filter(lineageSteps::contains)
+                            .allMatch(present -> getCommitTimeMs(present) <= getCommitTimeMs(step));
         }
 
         private boolean isStored(Content content) {
