@@ -11,6 +11,8 @@
 | A worker with `--start-from-group` used the first start's filter, which after that start calls every result the old system's. The search then concluded that each orphan was another task's | The audit parses results without that filter | `OrphanResultTest` |
 | `attest recover` applied the payments format to any job. No record of a library job matched, with the same conclusion | It uses the format only for a job with the payments stores | `StageOrphanTest` |
 | An intact transaction ended the search if no earlier checkpoint existed. The other producer's lost marker behind it was not restored, and `recover` aborted that transaction | The search continues to the log start | `OutputAuditTest` |
+| The changelog lost a repair and its receipt. The next owner repaired the tear again before it searched the outputs | After an election the search comes first, also in `recover` | `TornTransactionTest` |
+| An input was recreated, and the changelog lost the commits that had taken it over. Only a move of a position printed that loss | The repin prints it if an election follows the last commit | `HandoverRecoveryTest` |
 
 A deletion by an owner can overtake a slow reader. So a gap counts as damage only after a second read, from the changelog's present end, has found no checkpoint above it.
 
@@ -23,7 +25,9 @@ A deletion by an owner can overtake a slow reader. So a gap counts as damage onl
 | Repeat the search for named results at the takeover | Not built. Commits in between move the baseline past those results |
 | Let another changelog explain an orphan only if the control topic lists that producer for it | Not built. The list is bounded and can lack a session, so it would help in short simulations alone |
 
-Two of the seven runs remain. They had a truncation delay of 0, and so met the [assumption](audit.md#what-no-evidence-decides) that another changelog reaches back to a task's last checkpoint.
+Two of the seven runs remain. They had a truncation delay of 0, and so met the [assumption](audit.md#what-no-evidence-decides) that another changelog reaches back to a task's last checkpoint. The simulation now ends such a run at its first repeat, and counts it.
+
+Three further failures were the simulation's. It took the first record of an export for the empty state, counted an abandoned state's equal timer line as a repeat, and never abandoned an import whose end was lost. One was a halt without a way on: a rebuild that had begun for a lost commit was never complete (`PartialRebuildTest`).
 
 ## Wrong guesses
 

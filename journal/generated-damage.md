@@ -94,7 +94,6 @@ The last two campaigns had 7 failures in about 1,130 seeds and 6 in about 700, a
 
 | Cause | Likely fix |
 | --- | --- |
-| The changelog is truncated past the audit's checkpoint while an output loses its tail. The audit then has no transaction to compare | Halt if the last commit's audited epochs differ and the history is gone |
 | A second loss removes the later transaction by which a fence recognizes a stuck coordinator | None is known. An election of that coordinator should repeat the markers, but this was not tried |
 
 ## Wrong guesses

@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.audit.Tear;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.LostCommitCheck;
 import dev.attest.audit.NamedResultSearch;
@@ -9,6 +8,7 @@ import dev.attest.audit.OutputAudit;
 import dev.attest.audit.OutputTopics;
 import dev.attest.audit.PartitionMonitor;
 import dev.attest.audit.TaskHistory;
+import dev.attest.audit.Tear;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.LogDamageException;
@@ -222,7 +222,10 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
 
     /** Returns whether the changelog has lost records after {@code tear}, which can include its repair. */
     static boolean mayHaveLostRepair(DamagedLog log, int partition, Tear tear) {
-        return tear.needsReceipt() && (hasLostReceipt(log, partition) || (hasLaterElection(log, partition) && findEvidence(log, partition).inOutput() != null));
+        return tear.needsReceipt()
+                && (hasLostReceipt(log, partition)
+                        || (hasLaterElection(log, partition)
+                                && findEvidence(log, partition).inOutput() != null));
     }
 
     /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */

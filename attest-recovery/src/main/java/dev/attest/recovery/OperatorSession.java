@@ -136,7 +136,8 @@ final class OperatorSession implements AutoCloseable {
             }
         }
         // A receipt whose record is lost is not replaced, because it is the evidence of that loss.
-        WriteReceipt.Origin origin = tear.needsReceipt() ? LostCommits.findReceiptOrigin(log, partition, passed.getOffset()) : null;
+        WriteReceipt.Origin origin =
+                tear.needsReceipt() ? LostCommits.findReceiptOrigin(log, partition, passed.getOffset()) : null;
         if (origin != null) {
             tear = tear.withReceiptOrigin(origin);
         }

@@ -327,7 +327,8 @@ public final class Repin {
     }
 
     /** Without a position in a recreated input, no move prints its loss. But lost commits can have started that input. */
-    private static void addDeletedInputs(DamagedLog log, int task, InputProgress progress, Map<String, UUID> formerIds) {
+    private static void addDeletedInputs(
+            DamagedLog log, int task, InputProgress progress, Map<String, UUID> formerIds) {
         Agreement agreement = log.getControl().getAgreement();
         new TreeMap<>(formerIds).forEach((topic, formerId) -> {
             LogDescription.Topic current = log.getDescription().topics().get(topic);
@@ -341,7 +342,8 @@ public final class Repin {
                         Loss.Kind.MISSING_RESULTS,
                         task,
                         List.of(),
-                        topic + " was recreated, and an election follows the task's last commit. If lost commits had started that"
+                        topic
+                                + " was recreated, and an election follows the task's last commit. If lost commits had started that"
                                 + " input, the state lacks the records of the former topic"));
             }
         });

@@ -296,7 +296,8 @@ public final class EvidenceVerification {
     /** Requires that {@link #pollOrphanSearches} has returned true. If this is true, {@link #poll} ends with a finding. */
     boolean hasOrphanResults() {
         LostCommitCheck ended = Objects.requireNonNull(check);
-        return getAudit().hasChangelogElection() && (ended.findOutputEvidence() != null || ended.findIndirectEvidence() != null);
+        return getAudit().hasChangelogElection()
+                && (ended.findOutputEvidence() != null || ended.findIndirectEvidence() != null);
     }
 
     /** Requires that {@link #pollReceipt} has returned true. If this is true, {@link #poll} ends with a finding. */

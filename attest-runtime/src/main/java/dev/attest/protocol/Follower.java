@@ -338,7 +338,8 @@ public final class Follower implements AutoCloseable {
         if (rebuildOffset <= last.rebuildStart().offset() || isInsideRewrite) {
             return false;
         }
-        copy.markDamaged("its rebuild began after commit " + last.rebuildStart().sequence() + ", where a rebuild starts");
+        copy.markDamaged(
+                "its rebuild began after commit " + last.rebuildStart().sequence() + ", where a rebuild starts");
         reset();
         return true;
     }

@@ -1,20 +1,20 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.faults.simulation.workload.PaymentsWorkload;
-import dev.attest.testkit.simulation.SimulatedPartition;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.log.Topics;
 import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the states that docs/guarantees.md excludes. A run ends at the first one, and is counted under its name. */
@@ -75,7 +75,12 @@ final class Assumptions {
         if (event instanceof Event.Committed committed) {
             changelogEnds
                     .computeIfAbsent(committed.partition(), task -> new TreeMap<>())
-                    .put(committed.commit().offset(), streamTasks().mapToObj(task -> getChangelog(task).getOffsets().end()).toList());
+                    .put(
+                            committed.commit().offset(),
+                            streamTasks()
+                                    .mapToObj(task ->
+                                            getChangelog(task).getOffsets().end())
+                                    .toList());
         } else if (event instanceof Event.LogDamaged damaged && damaged.kind().equals("TRUNCATE_CHANGELOG")) {
             changelogEnds.forEach((task, ends) -> {
                 // A commit whose marker is lost counts too.
@@ -83,14 +88,16 @@ final class Assumptions {
                 lost.values().stream().findFirst().ifPresent(first -> endsAtLostCommit.put(task, first));
                 lost.clear();
             });
-        } else if (event instanceof Event.ControlAppended appended && appended.record() instanceof ControlRecord.Halt halt) {
+        } else if (event instanceof Event.ControlAppended appended
+                && appended.record() instanceof ControlRecord.Halt halt) {
             endsAtLostCommit.remove(halt.partition());
         } else if (event instanceof Event.Verified verified) {
             int task = verified.copy().partition();
             List<Long> ends = endsAtLostCommit.remove(task);
             hasUnattributableResults |= ends != null
                     && hasSharedOutput()
-                    && streamTasks().anyMatch(other -> other != task && !reachesBack(getChangelog(other), ends.get(other)));
+                    && streamTasks()
+                            .anyMatch(other -> other != task && !reachesBack(getChangelog(other), ends.get(other)));
         }
     }
 
@@ -99,7 +106,12 @@ final class Assumptions {
         return !(environment.workload() instanceof PaymentsWorkload payments && payments.getResultFormat() != null)
                 && topics.outputs().stream()
                         .anyMatch(topic -> topics.managed().contains(topic)
-                                || cluster.listPartitions().stream().filter(partition -> partition.getName().topic().equals(topic)).count()
+                                || cluster.listPartitions().stream()
+                                                .filter(partition -> partition
+                                                        .getName()
+                                                        .topic()
+                                                        .equals(topic))
+                                                .count()
                                         != environment.scenario().taskCount());
     }
 
@@ -107,7 +119,8 @@ final class Assumptions {
     private static boolean reachesBack(SimulatedPartition changelog, long offset) {
         return changelog.getOffsets().start() == 0
                 || changelog.readUncommitted(0).stream()
-                                .filter(record -> record.offset() < offset && Arrays.equals(record.key(), "audit".getBytes(StandardCharsets.UTF_8)))
+                                .filter(record -> record.offset() < offset
+                                        && Arrays.equals(record.key(), "audit".getBytes(StandardCharsets.UTF_8)))
                                 .count()
                         >= 2;
     }
@@ -115,7 +128,9 @@ final class Assumptions {
     /** Returns the name of a false assumption under which results can repeat, or null. Nothing else is excluded with it. */
     @Nullable
     String findFalseRepeatAssumption() {
-        return hasUnattributableResults ? "a task with lost commits and a shared output was down for longer than the truncation delay" : null;
+        return hasUnattributableResults
+                ? "a task with lost commits and a shared output was down for longer than the truncation delay"
+                : null;
     }
 
     void observeEvent(Event event) {

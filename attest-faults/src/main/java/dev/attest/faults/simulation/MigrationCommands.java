@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import java.util.stream.IntStream;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,13 @@ final class MigrationCommands {
 
     private Importer.Request createImportRequest(List<Path> files, Path progressDirectory) {
         return new Importer.Request(
-                applicationId, PaymentsWorkload.INPUT_TOPIC, files, payments.getPartitioner(), progressDirectory, TIMEOUT, 1);
+                applicationId,
+                PaymentsWorkload.INPUT_TOPIC,
+                files,
+                payments.getPartitioner(),
+                progressDirectory,
+                TIMEOUT,
+                1);
     }
 
     private void runCommands(Path file, Path progressDirectory, boolean awaitsCutover) {
@@ -127,7 +133,9 @@ final class MigrationCommands {
                 "cutover",
                 cluster -> {
                     // Damage can have removed the end of an import, whose receipts then block the cut-over.
-                    List<Path> files = IntStream.range(0, fileCount).mapToObj(index -> positions.resolveSibling(formatFileName(index))).toList();
+                    List<Path> files = IntStream.range(0, fileCount)
+                            .mapToObj(index -> positions.resolveSibling(formatFileName(index)))
+                            .toList();
                     Importer.abandonFiles(cluster, createImportRequest(files, directory), output);
                     while (true) {
                         try {

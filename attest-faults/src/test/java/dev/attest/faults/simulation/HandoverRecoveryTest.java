@@ -1,18 +1,18 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.recovery.Recovery;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.execution.HandoverState;
 import dev.attest.log.InputGaps;
 import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.store.InputPosition;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,7 +116,8 @@ class HandoverRecoveryTest extends RecoveryTestBase {
         environment.getPartition(environment.getTopics().getChangelog(), 0).electLeader();
         recreateTopic(input);
 
-        assertThatThrownBy(() -> new RecoverProcess(environment, fleet, history, machine.getDisk()).runCommand(Set.of(), Recovery::resumeTasks))
+        assertThatThrownBy(() -> new RecoverProcess(environment, fleet, history, machine.getDisk())
+                        .runCommand(Set.of(), Recovery::resumeTasks))
                 .hasMessageContaining("the state lacks the records of the former topic");
     }
 

@@ -16,8 +16,10 @@ class PartialRebuildTest extends RecoveryTestBase {
     void copyThatBeginsAfterTheRebuildStartIsRebuilt() {
         StateDisk disk = StateDisk.createEmpty(1);
         BlockingScheduling scheduling = new BlockingScheduling(scheduler, () -> runFor(10));
-        try (var source = new ChangelogSource(environment.cluster().connect(), Workload.APPLICATION_ID, () -> scheduling);
-                var directory = new RecoverProcess(environment, fleet, history, disk).lockDirectory(StateDisk.DIRECTORY);
+        try (var source = new ChangelogSource(
+                        environment.cluster().connect(), Workload.APPLICATION_ID, () -> scheduling);
+                var directory =
+                        new RecoverProcess(environment, fleet, history, disk).lockDirectory(StateDisk.DIRECTORY);
                 TaskStore store = directory.openTask(source.getIdentity(0))) {
             store.apply(Objects.requireNonNull(source.findLastCommit(0)));
             store.requestCheckpoint();

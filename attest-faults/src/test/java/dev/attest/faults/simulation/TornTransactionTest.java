@@ -1,7 +1,7 @@
 package dev.attest.faults.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
@@ -446,11 +446,13 @@ class TornTransactionTest extends LoadedFleetTestBase {
     void repairWhoseOnlyEvidenceIsItsResultIsRepeatedOnlyByTheOperator() {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(true, partition -> !isChangelog(partition));
-        SimulatedPartition changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
         long repairOffset = changelog.getOffsets().end();
         int tornCount = listResults(0).size();
         fleet.machines().get(0).setEnabled(true);
-        assertThat(scheduler.runUntil(() -> listResults(0).size() > tornCount, RECOVERY_DURATION_MS)).isTrue();
+        assertThat(scheduler.runUntil(() -> listResults(0).size() > tornCount, RECOVERY_DURATION_MS))
+                .isTrue();
         fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
         List<Long> results = listResults(0);
 
@@ -460,7 +462,8 @@ class TornTransactionTest extends LoadedFleetTestBase {
 
         assertThat(listResults(0)).isEqualTo(results);
         assertThat(readLastHaltReason()).contains("whose results are in");
-        assertThatThrownBy(() -> runAction(TornTransactionTest::resumeTask)).hasMessageContaining("can include its repair");
+        assertThatThrownBy(() -> runAction(TornTransactionTest::resumeTask))
+                .hasMessageContaining("can include its repair");
         assertThat(listResults(0)).isEqualTo(results);
     }
 

@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation.history;
 
-import dev.attest.store.InputProgress;
 import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.workload.Result;
 import dev.attest.faults.simulation.workload.TaskModel;
@@ -9,6 +8,7 @@ import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
 import dev.attest.store.StateReader;
 import java.util.ArrayList;
 import java.util.Comparator;

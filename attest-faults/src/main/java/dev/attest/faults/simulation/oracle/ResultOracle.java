@@ -271,7 +271,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                 Content content = getContent(record);
                 if (!missingCounts.containsKey(content)) {
                     checkOrphan(record, content, content.causes);
-                } else if (isResultOfLostInput(record) || (missingCounts.get(content) <= 0 && followsPresentState(record, content))) {
+                } else if (isResultOfLostInput(record)
+                        || (missingCounts.get(content) <= 0 && followsPresentState(record, content))) {
                     checkOrphan(
                             record,
                             content,
