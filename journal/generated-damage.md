@@ -92,10 +92,6 @@ Most had one cause: the default recovery was not total. It skipped a disk that w
 
 The last two campaigns had 7 failures in about 1,130 seeds and 6 in about 700, and each showed new causes. So the rate has fallen from 20% to below 1%, but the list is not complete, and no run of 20,000 seeds has passed.
 
-| Cause | Likely fix |
-| --- | --- |
-| A second loss removes the later transaction by which a fence recognizes a stuck coordinator | None is known. An election of that coordinator should repeat the markers, but this was not tried |
-
 ## Wrong guesses
 
 - An operator's export does not name its source as its parent. The history finds the source by state digest, stream time and positions.

@@ -20,6 +20,10 @@
 
 **Limit.** A job without outputs has no rounds. A commit that its changelog aborts is found by a standby or a rebuild. Below feature level 4, a successor audits only from the last commit on.
 
+## The changelog loses those commits too
+
+No output index then locates the aborted results. The plan of `attest recover` compared the two results around each election of the output, and printed nothing. It now also compares those around each aborted transaction in the last 2^18 offsets (`RecoveryPlanTest#abortedResultsOfALostCommitArePrintedAsMissing`). A task halts at its next audit, so an earlier abort has been seen; reading a whole output would take hours.
+
 ## Wrong guesses
 
 - *Only the outputs need the check.* In five of the directed cases the changelog aborted N too. An owner without a standby then reused its own disk, and the search skipped N as an ordinary abort. A gap in the sequence numbers now shows that it was confirmed.

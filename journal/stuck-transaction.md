@@ -18,3 +18,9 @@ A partition admits records only after their registration is replicated. So that 
 **Limit.** After such an expiry and election the coordinator completes the decision. A process that has been paused since then at exactly the next epoch could commit once more. That forks the changelog, which halts the task, as after any fence that Kafka has lost.
 
 On Kafka 4.3 and later no transaction counted as hanging, because a worker can write a [skipped marker](skipped-markers.md). One now does if the coordinator no longer shows its outcome.
+
+## A second loss removes the evidence
+
+If the partitions then lose the later transaction, or are deleted, nothing tells the coordinator from a slow one that will complete the commit. The session could then continue, so no fence may pass. The tasks stalled for good, and the simulation's test ignored that failure.
+
+A newly elected coordinator repeats the markers, and no partition refuses them any more. A worker has no ACL to elect one, so the fence's error, which the stall and `attest recover` print, now names that remedy. The simulated operator follows it only where the simulated coordinator needs it, so any other fence that does not end still fails the run (`StuckTransactionTest`). This was not reproduced on a real broker.

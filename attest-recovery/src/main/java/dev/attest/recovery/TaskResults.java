@@ -237,17 +237,14 @@ record TaskResults(
     }
 
     /**
-     * Returns the input from {@code startOffset} on that has no results although later input has. An output loses records only at
-     * an election, so this compares the two results around each.
+     * Returns the input from {@code startOffset} on that has no results although later input has. It compares the two
+     * results around each of the {@link GapOffsets}.
      */
     List<InputRange> findGaps(DamagedLog log, long startOffset) {
         ResultFormat format = Objects.requireNonNull(findFormat(log));
         var outputs = new SummaryReader(log, output, record -> parseResult(format, record, input.partition()));
         List<InputRange> gaps = new ArrayList<>();
-        var elections = log.waitForResult(
-                "the elections of " + output,
-                log.getSource().getLog().findLeaderChanges(output, 0, outputs.getStartOffset()));
-        for (long offset : new TreeSet<>(elections.offsets())) {
+        for (long offset : GapOffsets.listOffsets(log, output, outputs.getStartOffset())) {
             RecordSummary before = outputs.openTail(offset).findRecord(0);
             long start = Math.max(startOffset, before == null ? 0 : before.inputOffset() + 1);
             for (RecordSummary after : outputs.readRecords(offset, Long.MAX_VALUE, 1)) {

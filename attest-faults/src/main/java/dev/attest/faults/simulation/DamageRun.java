@@ -287,6 +287,9 @@ final class DamageRun {
                 hasRepeatedCutover = true;
                 migration.repeatCutover();
             } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
+                if (fleet.hasStall(Stall.Cause.FENCE_PENDING)) {
+                    operator.restartCoordinator();
+                }
                 new ClockCorrection(environment, fleet, history, producer).correctSlowClocks();
             }
         }

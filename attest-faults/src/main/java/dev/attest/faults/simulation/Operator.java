@@ -14,6 +14,7 @@ import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.SetAside;
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 record Operator(Environment environment, Fleet fleet, History history, ResultOracle oracle) {
     private static final int MAX_ACCEPTANCE_COUNT = 20;
+    static final String RESTART_ADVICE = "restart the transaction coordinator";
 
     /** Throws {@link RefusalException} if the commands have no plan. No worker may run. */
     void recoverApplication(List<Machine> machines, boolean isMirror) {
@@ -142,7 +144,18 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         }
     }
 
-    /** Returns false if the process has crashed. */
+    /** Follows the advice of a fence that times out, and returns false if no coordinator needs that. */
+    boolean restartCoordinator() {
+        SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();
+        boolean isNeeded = transactionLog.needsElection();
+        if (isNeeded) {
+            environment.recorder().note("coordinator restarted", "");
+            transactionLog.moveCoordinator();
+        }
+        return isNeeded;
+    }
+
+    /** Returns false if the process has crashed, or must be repeated after {@link #restartCoordinator}. */
     private boolean runProcess(String name, StateDisk disk, Set<String> acceptedHashes, Consumer<Recovery> command) {
         environment.recorder().note("command: " + name, "");
         RecoverProcess process = new RecoverProcess(environment, fleet, history, disk);
@@ -155,6 +168,11 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                 environment.recorder().note("crash in command: " + name, "");
             }
             return isComplete;
+        } catch (RuntimeException e) {
+            if (!String.valueOf(e.getMessage()).contains(RESTART_ADVICE) || !restartCoordinator()) {
+                throw e;
+            }
+            return false;
         } finally {
             if (environment.scheduler().drawChance(0.5)) {
                 disk.device().losePower();

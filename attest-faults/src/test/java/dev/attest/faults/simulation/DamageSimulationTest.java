@@ -19,9 +19,6 @@ class DamageSimulationTest {
     private static final int CHECKPOINTED_SEED_COUNT = 3;
     private static final int MAX_BATCH_COUNT = 10;
 
-    /** The failure of a known issue (journal/generated-damage.md, "Still open"), which any seed of a sample can meet. */
-    private static final String STUCK_FENCE = "the transaction coordinator describes state Prepare";
-
     @Test
     void resultsEndExactAndEveryDamageAndCommandIsReached() {
         List<String> expected = new ArrayList<>(List.of(
@@ -66,9 +63,6 @@ class DamageSimulationTest {
     /** Returns the names of what the seeds reached. */
     private static Set<String> runCampaign(String... arguments) {
         Campaign.Result result = Campaign.runCampaign(arguments);
-        result.failures()
-                .values()
-                .removeIf(failure -> String.valueOf(failure.getMessage()).contains(STUCK_FENCE));
         assertThat(result.failures())
                 .as("failed seeds of attest-faults/simulate %s. Replay one with --seed", String.join(" ", arguments))
                 .isEmpty();

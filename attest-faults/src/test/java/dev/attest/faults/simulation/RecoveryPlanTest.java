@@ -43,6 +43,27 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
     }
 
     @Test
+    void abortedResultsOfALostCommitArePrintedAsMissing() {
+        long inputOffset = getInputEnd();
+        var election = environment.cluster().getTransactionLog().withholdMarkers(output.getName()::equals);
+        machine.setEnabled(true);
+        runFor(10_000);
+        appendPayment("aborted", 1);
+        runFor(500);
+        appendPayment("later", 10);
+        stopWorker();
+        election.getNow(null).run();
+        runFor(20_000);
+        changelog.truncateTo(keptEndOffset);
+        runUntilHalt(HaltCause.LostCommits.class);
+
+        runWithCrashes(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+
+        acceptLoss(Loss.Kind.MISSING_RESULTS, inputOffset, inputOffset + 1);
+        assertNextTotal(111);
+    }
+
+    @Test
     void resultsOfTheFirstCommitAreWrittenAgain() {
         List<String> lost = readResults(0);
         output.truncateTo(0);

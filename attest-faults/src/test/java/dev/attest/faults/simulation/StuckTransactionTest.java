@@ -2,9 +2,15 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +31,52 @@ class StuckTransactionTest extends LoadedFleetTestBase {
         runFor(30_000);
 
         assertThat(readPartition(environment.getTopics().outputs().get(0)))
+                .hasSameSizeAs(readPartition(environment.listExternalInputs().get(0)));
+    }
+
+    @Test
+    void stallNamesTheRemedyIfNoPartitionHasTheLaterTransactionAnyMore() {
+        startWorkers(1, 0, 1, 10_000);
+        producer.stop();
+        runFor(2_000);
+        SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        SimulatedPartition output =
+                environment.getPartition(environment.getTopics().outputs().get(0), 0);
+        Machine machine = fleet.machines().get(0);
+        producer.appendToAll();
+        CompletableFuture<?> decision = transactionLog.withholdMarkers(partition -> false);
+        assertThat(scheduler.runUntil(decision::isDone, 1_000)).isTrue();
+        long decisionEnd = transactionLog.getEndOffset();
+        runFor(2_000);
+        long changelogEnd = changelog.getOffsets().end();
+        long outputEnd = output.getOffsets().end();
+        StateDisk disk = machine.getDisk().copy(1);
+        producer.start(300);
+        runFor(2_000);
+        producer.stop();
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        transactionLog.truncateTo(decisionEnd, id -> true);
+        runFor(1_000);
+
+        changelog.truncateTo(changelogEnd);
+        output.truncateTo(outputEnd);
+        environment.cluster().getOffsetLog().expireOffsets();
+        machine.replaceDisk(disk);
+        machine.setEnabled(true);
+        List<String> details = new ArrayList<>();
+        for (int second = 0; second < 120; second++) {
+            runFor(1_000);
+            fleet.listCopies(0).forEach(copy -> details.add(String.valueOf(copy.stall())));
+        }
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
+        assertThat(details).anyMatch(detail -> detail.contains(Operator.RESTART_ADVICE));
+        transactionLog.moveCoordinator();
+        runFor(30_000);
+        assertThat(readPartition(output.getName().topic()))
                 .hasSameSizeAs(readPartition(environment.listExternalInputs().get(0)));
     }
 

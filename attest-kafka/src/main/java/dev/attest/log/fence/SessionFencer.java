@@ -78,7 +78,9 @@ public final class SessionFencer {
                         result.completeExceptionally(new KafkaException(describeState(), error));
                     } else if (coordinator.getNowMs() - startMs >= timeoutMs) {
                         result.completeExceptionally(new TimeoutException(
-                                "no abort was acknowledged within " + timeoutMs + " ms; " + describeState(), error));
+                                describeRemedy() + "no abort was acknowledged within " + timeoutMs + " ms; "
+                                        + describeState(),
+                                error));
                     } else {
                         var unusedRetry = coordinator
                                 .createDelay(retryDelayMs)
@@ -174,6 +176,14 @@ public final class SessionFencer {
                 || error instanceof InvalidProducerEpochException
                 || error instanceof InvalidTxnStateException
                 || error instanceof InvalidPidMappingException;
+    }
+
+    /** No partition need show a {@link StuckTransaction} any more. A newly elected coordinator repeats the markers. */
+    private String describeRemedy() {
+        Description session = lastDescription;
+        return session != null && session.state() == TransactionState.PREPARE_COMMIT
+                ? "if this lasts while all brokers are up, restart the transaction coordinator: "
+                : "";
     }
 
     private String describeState() {

@@ -4,6 +4,7 @@ import dev.attest.log.SessionIds;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -38,6 +39,7 @@ public final class SimulatedTransactionLog {
     private @Nullable Predicate<TopicPartition> isMarkerWithheld;
     private CompletableFuture<Runnable> decisionLoss = new CompletableFuture<>();
     private final UndoLog<TransactionalId> records = new UndoLog<>();
+    private final Set<TransactionalId> truncatedIds = new LinkedHashSet<>();
     private boolean isFollowerPaused;
     private long electionCount;
 
@@ -65,8 +67,11 @@ public final class SimulatedTransactionLog {
      */
     public void truncateTo(long offset, Predicate<UUID> isInPartition) {
         resumeFollower(/* isElected= */ true);
-        records.truncateTo(offset, id -> isInPartition.test(id.getProducerId()))
-                .forEach(TransactionalId::reloadMetadata);
+        for (TransactionalId id :
+                records.truncateTo(offset, candidate -> isInPartition.test(candidate.getProducerId()))) {
+            truncatedIds.add(id);
+            id.reloadMetadata();
+        }
     }
 
     void appendRecord(TransactionalId id, Runnable undo) {
@@ -81,6 +86,15 @@ public final class SimulatedTransactionLog {
     public void moveCoordinator() {
         electionCount++;
         reloadCoordinator();
+        truncatedIds.stream()
+                .filter(TransactionalId::hasCancelledMarkers)
+                .toList()
+                .forEach(TransactionalId::reloadMetadata);
+    }
+
+    /** Returns whether a coordinator has cancelled markers that no partition refuses any more. Only an election repeats them. */
+    public boolean needsElection() {
+        return truncatedIds.stream().anyMatch(id -> id.hasCancelledMarkers() && !id.isStuck());
     }
 
     /** Elects the same broker again, which no client notices. */

@@ -84,10 +84,13 @@ final class TransactionalId {
     }
 
     /** Returns whether a partition has refused a marker, so that the coordinator sends no further one. */
+    boolean hasCancelledMarkers() {
+        return metadata.transaction() != null && metadata.transaction().isAbandoned();
+    }
+
+    /** Returns whether a partition still shows the cause of {@link #hasCancelledMarkers}. */
     boolean isStuck() {
-        return metadata.transaction() != null
-                && metadata.transaction().isAbandoned()
-                && hasLaterTransaction(getEpoch());
+        return hasCancelledMarkers() && hasLaterTransaction(getEpoch());
     }
 
     boolean hasPendingMarker(SimulatedPartition partition) {
