@@ -102,9 +102,8 @@ public final class Repin {
         Map<String, UUID> formerIds = getFormerIds(pinned, actual);
         boolean isSameCluster = !pinned.isEmpty()
                 && pinned.stream().allMatch(identity -> identity.clusterId().equals(actual.clusterId()));
-        boolean hasAnyCommit = IntStream.range(0, taskCount).anyMatch(task -> log.findLastCommit(task) != null);
         List<Integer> halted = IntStream.range(0, taskCount)
-                .filter(partition -> planHalt(log, partition, formerIds, isSameCluster, hasAnyCommit))
+                .filter(partition -> planHalt(log, partition, formerIds, isSameCluster))
                 .boxed()
                 .toList();
         // Only a halted task can be fenced, and a new commit would hide its torn transaction.
@@ -259,7 +258,7 @@ public final class Repin {
 
     /** Returns whether the task must halt. */
     private static boolean planHalt(
-            DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster, boolean hasAnyCommit) {
+            DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
         String changelog = log.getTopics().getChangelog();
         CommitHeader last = log.findLastCommit(partition);
         InputProgress progress =
@@ -286,10 +285,8 @@ public final class Repin {
         } else if (last == null
                 && (log.getControl().getTask(partition).halt() != null
                         || log.getSource().getOffsets(partition).start() > 0
-                        // The new identity record would bypass the workers' check of a first start.
-                        || (formerIds.isEmpty()
-                                && (!hasAnyCommit
-                                        || log.getSource().getOffsets(partition).end() == 0)))) {
+                        // The new identity record would bypass the workers' checks of a first start and of lost commits.
+                        || formerIds.isEmpty())) {
             reason = "the changelog has lost every commit. Reseed the task from a disk, then resume it";
         } else {
             reason = TaskImports.describeStaleHandover(log, partition, progress, formerIds);

@@ -1,5 +1,7 @@
 package dev.attest.audit;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.RecordCodec;
@@ -22,15 +24,34 @@ public record AuditedEpochs(int changelogEpoch, int outputHash) {
     private static final String HEADER_KEY = "a";
     private static final RecordCodec<AuditedEpochs> CODEC = new RecordCodec<>(AuditedEpochs.class);
 
-    /** Returns the header of a commit's last part, from feature level 4 on. */
+    /** Returns the header of a commit's last part, from feature level 4 on. It ends with room for {@link #setOutputCount}. */
     public Header encodeHeader() {
-        return new RecordHeader(HEADER_KEY, CODEC.encode(this));
+        byte[] fields = CODEC.encode(this);
+        return new RecordHeader(HEADER_KEY, Arrays.copyOf(fields, fields.length + Integer.BYTES));
+    }
+
+    /** States in that header, if {@code headers} have it, how many partitions the commit's output indexes name. */
+    public static void setOutputCount(Headers headers, int partitionCount) {
+        Header header = headers.lastHeader(HEADER_KEY);
+        if (header != null) {
+            byte[] value = header.value().clone();
+            ByteBuffer.wrap(value).putInt(value.length - Integer.BYTES, partitionCount);
+            headers.remove(HEADER_KEY).add(HEADER_KEY, value);
+        }
+    }
+
+    /** Returns the argument of {@link #setOutputCount}, or 0. */
+    static int decodeOutputCount(Headers headers) {
+        Header header = headers.lastHeader(HEADER_KEY);
+        return header == null || header.value() == null || header.value().length < Integer.BYTES
+                ? 0
+                : ByteBuffer.wrap(header.value()).getInt(header.value().length - Integer.BYTES);
     }
 
     static @Nullable AuditedEpochs decodeHeader(Headers headers) {
         Header header = headers.lastHeader(HEADER_KEY);
         try {
-            return header == null || header.value() == null ? null : CODEC.decode(header.value());
+            return header == null || header.value() == null ? null : CODEC.decode(Arrays.copyOf(header.value(), Math.max(0, header.value().length - Integer.BYTES)));
         } catch (CorruptionException e) {
             return NONE;
         }

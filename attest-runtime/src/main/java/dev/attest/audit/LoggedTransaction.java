@@ -71,6 +71,11 @@ final class LoggedTransaction {
         return commitHeaders == null ? null : AuditedEpochs.decodeHeader(commitHeaders);
     }
 
+    /** Returns whether the changelog has lost an output index, which follows the commit record. A coordinator can still commit it. */
+    boolean lacksIndex() {
+        return commitHeaders != null && AuditedEpochs.decodeOutputCount(commitHeaders) > getRanges().size();
+    }
+
     /** Returns whether it is a commit from below feature level 4, which no checkpoint precedes. */
     boolean predatesCheckpoints() {
         return hasCommitRecord() && getAuditedEpochs() == null;

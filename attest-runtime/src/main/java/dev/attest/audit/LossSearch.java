@@ -158,6 +158,9 @@ final class LossSearch {
                 || (transaction.hasCommitRecord() ? repairOffsets.keySet() : completed).contains(transaction.id)) {
             long commitOffset = repairOffsets.getOrDefault(transaction.id, position);
             if (range == null) {
+                if (transaction.lacksIndex() && span.endOffset() > span.epochEnd() && intactProducers.isEmpty()) {
+                    addLoss(position, commitOffset + 1, span.epochEnd(), /* isContradicted= */ false);
+                }
                 completed.addAll(transaction.listRepairedTransactions());
                 if (transaction.hasCommitRecord()) {
                     transaction.listRepairedTransactions().forEach(id -> repairOffsets.putIfAbsent(id, commitOffset));

@@ -254,7 +254,7 @@ public final class OutputAudit {
     }
 
     /**
-     * If unaudited transactions from {@code position} on are deleted, gives each partition that they can have written. Its value
+     * If unaudited transactions from {@code position} on or their indexes are deleted, gives each partition that they can have written. Its value
      * is the present leader epoch if one of the {@code remaining} ones states that as audited, and otherwise 0.
      */
     private CompletableFuture<Map<TopicPartition, Integer>> findDeletedWrites(
@@ -269,9 +269,10 @@ public final class OutputAudit {
         Map<TopicPartition, Integer> auditedEpochs = new LinkedHashMap<>();
         AtomicInteger hash = new AtomicInteger();
         long nowMs = history.reader.getNowMs();
+        boolean lacksIndex = remaining.stream().anyMatch(transaction -> transaction.lacksIndex() && !history.getTrace(transaction).isAborted());
         return history.hasUnauditedGap(position)
                 .thenCompose(isDeleted -> EvidenceReader.runAll(
-                        isDeleted
+                        isDeleted || lacksIndex
                                 ? topics.listWritablePartitions(description, history.changelog.partition())
                                 : List.<PartitionRange>of(),
                         range -> history.reader

@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.audit.AuditedEpochs;
 import dev.attest.log.GapCheck;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.TaskOutputs;
@@ -65,6 +66,7 @@ final class Transaction {
                     tasks.add(share.repair());
                 } else if (!own.isEmpty()) {
                     Map<TopicPartition, Integer> recordCounts = own.countByPartition();
+                    AuditedEpochs.setOutputCount(share.parts().get(share.parts().size() - 1).headers(), recordCounts.size());
                     tasks.add(new TaskOutputs(
                             getChangelog(share),
                             recordCounts,

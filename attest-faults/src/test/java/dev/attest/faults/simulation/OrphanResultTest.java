@@ -1,5 +1,8 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.DamagedLog;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -223,6 +226,21 @@ class OrphanResultTest extends LoadedFleetTestBase {
         assertThat(countResults()).isEqualTo(resultCount);
     }
 
+    @Test
+    void repinAfterTheLossOfTheControlTopicHaltsATaskThatHasLostEveryCommit() {
+        startAndStopWorker(TASKS.size());
+        int resultCount = countResults();
+        // Its first barrier remains.
+        getChangelog(0).truncateTo(1);
+        loseOtherEvidence(0);
+        environment.cluster().createTopic(getControl().getName().topic(), 1, 1 << 20);
+
+        runAction(Repin::replaceIdentity);
+        runWorker();
+
+        assertThat(countResults()).isEqualTo(resultCount);
+    }
+
     private void startAndStopWorker(int partitionCount) {
         outputPartitionCount = partitionCount;
         startWorkers(1, 0, TASKS.size(), 5_000);
@@ -268,12 +286,16 @@ class OrphanResultTest extends LoadedFleetTestBase {
     }
 
     private void resumeTask(ResultPolicy policy) {
+        runAction(log -> Resume.clearHalts(log, List.of(0), policy));
+    }
+
+    private void runAction(Consumer<DamagedLog> action) {
         assertThat(new RecoverProcess(
                                 environment,
                                 fleet,
                                 new History(environment.workload(), TASKS.size()),
                                 fleet.machines().get(0).getDisk())
-                        .runAction(log -> Resume.clearHalts(log, List.of(0), policy)))
+                        .runAction(action))
                 .isTrue();
     }
 

@@ -356,6 +356,31 @@ class OutputAuditTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitThatHasLostItsIndexHaltsTheTaskOnlyIfItsOutputHasAnElection(boolean isResultLost) {
+        startIdleWorker();
+        runFor(ROUND_DURATION_MS);
+        long changelogEnd = getChangelog().getOffsets().end();
+        long lossOffset = getOutput().getOffsets().end();
+        producer.appendTo(0);
+        runFor(500);
+        setWorkerEnabled(false);
+        Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
+
+        getChangelog().truncateTo(getChangelog().readCommitted(changelogEnd).stream()
+                .filter(record -> record.key() != null).findFirst().orElseThrow().offset());
+        var unused = environment.cluster().connect().writeCommitMarker(getChangelog().getName(), getChangelog().listOpenTransactions().get(0));
+        if (isResultLost) {
+            getOutput().truncateTo(lossOffset);
+        }
+        setWorkerEnabled(true);
+        runFor(ROUND_DURATION_MS);
+
+        long offset = lostInputs.get(0).getMin();
+        assertThat(readLastHaltReason()).matches(isResultLost ? ".* can have been lost.*offsets " + offset + " to " + offset + " of.*" : "");
+    }
+
     /** Deletes all commits. An unreachable output defers the audit until the owner has rewritten the state. */
     private void deleteCommitsWithResults(boolean isOwnerDown) {
         var connection = fleet.machines().get(0).getProcess().getConnection();
