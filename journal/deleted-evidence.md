@@ -15,6 +15,7 @@
 | An input was recreated, and the changelog lost the commits that had taken it over. Only a move of a position printed that loss | The repin prints it if an election follows the last commit | `HandoverRecoveryTest` |
 | The changelog lost a transaction's index but not its commit record, and the coordinator wrote the marker again. The commit looked as if it had no results | The commit's header counts its output partitions. Writing the index first would do too, but readers of every release start at the commit's offset | `OutputAuditTest` |
 | A repin after the loss of the control topic wrote a new identity record. A task that had lost every commit, but not its first barrier, then looked new | That repin halts every task without a commit | `OrphanResultTest` |
+| An owner wrote to a recreated output and crashed. Its successor saw the former topic ID in the checkpoint, and inherited no writes | It does if the last commit has the current ID | `OutputAuditTest` |
 
 A deletion by an owner can overtake a slow reader. So a gap counts as damage only after a second read, from the changelog's present end, has found no checkpoint above it.
 

@@ -257,8 +257,7 @@ public final class Repin {
     }
 
     /** Returns whether the task must halt. */
-    private static boolean planHalt(
-            DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
+    private static boolean planHalt(DamagedLog log, int partition, Map<String, UUID> formerIds, boolean isSameCluster) {
         String changelog = log.getTopics().getChangelog();
         CommitHeader last = log.findLastCommit(partition);
         InputProgress progress =
@@ -285,7 +284,8 @@ public final class Repin {
         } else if (last == null
                 && (log.getControl().getTask(partition).halt() != null
                         || log.getSource().getOffsets(partition).start() > 0
-                        // The new identity record would bypass the workers' checks of a first start and of lost commits.
+                        // The new identity record would bypass the workers' checks of a first start and of lost
+                        // commits.
                         || formerIds.isEmpty())) {
             reason = "the changelog has lost every commit. Reseed the task from a disk, then resume it";
         } else {

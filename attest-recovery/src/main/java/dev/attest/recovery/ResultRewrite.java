@@ -67,7 +67,9 @@ final class ResultRewrite {
 
     /** Adds a step after which the present losses of the fenced task {@code partition} halt it no more. */
     static void supersedeEvidence(DamagedLog log, int partition) {
-        if (!log.findLostResults(partition).isEmpty()) {
+        // An owner also doubts the results of deleted commits when no other commit remains.
+        if (!log.findLostResults(partition).isEmpty()
+                || streamCause(log, partition).anyMatch(cause -> !cause.isProven())) {
             log.addStep("close the audit of the lost results of task " + partition, () -> acceptLosses(log, partition));
         }
     }

@@ -1,10 +1,10 @@
 package dev.attest.audit;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.io.RecordCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.UUID;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
@@ -51,7 +51,9 @@ public record AuditedEpochs(int changelogEpoch, int outputHash) {
     static @Nullable AuditedEpochs decodeHeader(Headers headers) {
         Header header = headers.lastHeader(HEADER_KEY);
         try {
-            return header == null || header.value() == null ? null : CODEC.decode(Arrays.copyOf(header.value(), Math.max(0, header.value().length - Integer.BYTES)));
+            return header == null || header.value() == null
+                    ? null
+                    : CODEC.decode(Arrays.copyOf(header.value(), Math.max(0, header.value().length - Integer.BYTES)));
         } catch (CorruptionException e) {
             return NONE;
         }

@@ -73,7 +73,8 @@ final class LoggedTransaction {
 
     /** Returns whether the changelog has lost an output index, which follows the commit record. A coordinator can still commit it. */
     boolean lacksIndex() {
-        return commitHeaders != null && AuditedEpochs.decodeOutputCount(commitHeaders) > getRanges().size();
+        return commitHeaders != null
+                && AuditedEpochs.decodeOutputCount(commitHeaders) > getRanges().size();
     }
 
     /** Returns whether it is a commit from below feature level 4, which no checkpoint precedes. */

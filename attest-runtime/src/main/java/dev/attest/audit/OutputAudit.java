@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.attest.audit.AuditCheckpoint.Anchor;
 import dev.attest.audit.PartitionMonitor.PartitionRange;
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -222,16 +224,15 @@ public final class OutputAudit {
                     .orElse(0L);
             var later = history.readTransactions(position);
             var deleted = later.thenCompose(transactions -> findDeletedWrites(history, position, transactions));
-            return later.thenAcceptBoth(deleted, (transactions, deletedWrites) -> {
-                Set<String> replacedTopics = new HashSet<>();
+            var replaced = later.thenCompose(transactions -> findUnusedReplacements(history, checkpoint));
+            return deleted.thenAcceptBoth(replaced, (deletedWrites, replacedTopics) -> {
+                List<LoggedTransaction> transactions = later.join();
                 for (String name : description.topics().keySet()) {
                     for (var output : checkpoint.stream()
                             .flatMap(found -> found.streamOutputs(name))
                             .toList()) {
                         if (output.topicId().equals(getTopicId(name))) {
                             loadAnchors(name, output);
-                        } else {
-                            replacedTopics.add(name);
                         }
                     }
                 }
@@ -269,7 +270,9 @@ public final class OutputAudit {
         Map<TopicPartition, Integer> auditedEpochs = new LinkedHashMap<>();
         AtomicInteger hash = new AtomicInteger();
         long nowMs = history.reader.getNowMs();
-        boolean lacksIndex = remaining.stream().anyMatch(transaction -> transaction.lacksIndex() && !history.getTrace(transaction).isAborted());
+        boolean lacksIndex = remaining.stream()
+                .anyMatch(transaction -> transaction.lacksIndex()
+                        && !history.getTrace(transaction).isAborted());
         return history.hasUnauditedGap(position)
                 .thenCompose(isDeleted -> EvidenceReader.runAll(
                         isDeleted || lacksIndex
@@ -293,6 +296,22 @@ public final class OutputAudit {
                     }
                     return auditedEpochs;
                 });
+    }
+
+    /** Gives the outputs that were recreated after {@code checkpoint}, and that no commit has used since. */
+    private CompletableFuture<List<String>> findUnusedReplacements(
+            TaskHistory history, Optional<AuditCheckpoint> checkpoint) {
+        List<String> names = description.topics().keySet().stream()
+                .filter(name -> checkpoint.stream()
+                        .flatMap(found -> found.streamOutputs(name))
+                        .anyMatch(output -> !output.topicId().equals(getTopicId(name))))
+                .toList();
+        return names.isEmpty()
+                ? completedFuture(names)
+                : history.findProgress(history.endOffset)
+                        .thenApply(progress -> names.stream()
+                                .filter(name -> !OutputPartitionCounts.hasUsedTopic(progress, name, getTopicId(name)))
+                                .toList());
     }
 
     private void loadAnchors(String topic, AuditCheckpoint.Output output) {

@@ -66,7 +66,8 @@ final class Transaction {
                     tasks.add(share.repair());
                 } else if (!own.isEmpty()) {
                     Map<TopicPartition, Integer> recordCounts = own.countByPartition();
-                    AuditedEpochs.setOutputCount(share.parts().get(share.parts().size() - 1).headers(), recordCounts.size());
+                    AuditedEpochs.setOutputCount(
+                            share.parts().get(share.parts().size() - 1).headers(), recordCounts.size());
                     tasks.add(new TaskOutputs(
                             getChangelog(share),
                             recordCounts,

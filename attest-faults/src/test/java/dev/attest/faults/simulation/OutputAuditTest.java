@@ -13,6 +13,8 @@ import dev.attest.log.BatchHeader;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.OffsetRange;
+import dev.attest.recovery.DamagedLog;
+import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.runtime.BlockingScheduling;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -368,9 +371,18 @@ class OutputAuditTest extends LoadedFleetTestBase {
         setWorkerEnabled(false);
         Map<Integer, LongSummaryStatistics> lostInputs = summarizeInputs(lossOffset);
 
-        getChangelog().truncateTo(getChangelog().readCommitted(changelogEnd).stream()
-                .filter(record -> record.key() != null).findFirst().orElseThrow().offset());
-        var unused = environment.cluster().connect().writeCommitMarker(getChangelog().getName(), getChangelog().listOpenTransactions().get(0));
+        getChangelog()
+                .truncateTo(getChangelog().readCommitted(changelogEnd).stream()
+                        .filter(record -> record.key() != null)
+                        .findFirst()
+                        .orElseThrow()
+                        .offset());
+        var unused = environment
+                .cluster()
+                .connect()
+                .writeCommitMarker(
+                        getChangelog().getName(),
+                        getChangelog().listOpenTransactions().get(0));
         if (isResultLost) {
             getOutput().truncateTo(lossOffset);
         }
@@ -378,7 +390,30 @@ class OutputAuditTest extends LoadedFleetTestBase {
         runFor(ROUND_DURATION_MS);
 
         long offset = lostInputs.get(0).getMin();
-        assertThat(readLastHaltReason()).matches(isResultLost ? ".* can have been lost.*offsets " + offset + " to " + offset + " of.*" : "");
+        assertThat(readLastHaltReason())
+                .matches(isResultLost ? ".* can have been lost.*offsets " + offset + " to " + offset + " of.*" : "");
+    }
+
+    @Test
+    void resultsInARecreatedOutputAreAuditedAfterACrashBeforeTheirCheckpoint() {
+        startIdleWorker();
+        setWorkerEnabled(false);
+        environment.cluster().createTopic(getOutputTopic(), outputPartitionCount, 1 << 20);
+        runAction(Repin::replaceIdentity);
+        producer.appendTo(0);
+        long checkpointCount = countCheckpoints();
+        setWorkerEnabled(true);
+        assertThat(scheduler.runUntil(() -> !getOutput().readCommitted(0).isEmpty(), 60_000))
+                .isTrue();
+        setWorkerEnabled(false);
+        assertThat(countCheckpoints()).isEqualTo(checkpointCount);
+        setWorkerEnabled(true);
+        assertAllTasksRun();
+
+        getOutput().truncateTo(0);
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(readLastHaltReason()).contains("has lost committed results");
     }
 
     /** Deletes all commits. An unreachable output defers the audit until the owner has rewritten the state. */
@@ -397,12 +432,16 @@ class OutputAuditTest extends LoadedFleetTestBase {
     }
 
     private void resumeTasks(Collection<Integer> tasks, ResultPolicy policy) {
+        runAction(log -> Resume.clearHalts(log, List.copyOf(tasks), policy));
+    }
+
+    private void runAction(Consumer<DamagedLog> action) {
         assertThat(new RecoverProcess(
                                 environment,
                                 fleet,
                                 new History(environment.workload(), AUDITED_TASK_COUNT),
                                 fleet.machines().get(0).getDisk())
-                        .runAction(log -> Resume.clearHalts(log, List.copyOf(tasks), policy)))
+                        .runAction(action))
                 .isTrue();
     }
 
