@@ -1,5 +1,9 @@
 package dev.attest.bench.recovery;
 
+import dev.attest.bench.system.AttestSystem;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.Collections;
 import dev.attest.bench.system.Assignment;
 import dev.attest.bench.testbed.Deployment;
 import dev.attest.bench.testbed.Host;
@@ -33,7 +37,9 @@ final class FaultInjector {
     /** Just above attest's failure timeout, so that the worker resumes during its failover. */
     private static final Duration BRIEF_PAUSE = Duration.ofMillis(400);
 
-    private static final int WORKER_COUNT = Layout.STANDBY.workerCount;
+    private static final String ACQUISITION_MESSAGE = " acquired; ";
+    private static final String WARNING_LEVEL = " WARN ";
+    private static final int SLOW_CPU_THROTTLE_PERCENT = 90;
 
     private final LoadedJob job;
     private final Deployment deployment;
@@ -63,6 +69,8 @@ final class FaultInjector {
 
     /** Returns the assignment once the job has settled again. {@code round} varies the victim. */
     Assignment injectFault(Fault fault, int round) {
+long startAcquisitionCount = job.countLogLines(ACQUISITION_MESSAGE);
+        long startWarningCount = job.countLogLines(WARNING_LEVEL);
         startMs = System.currentTimeMillis();
         faultMs = startMs;
         switch (fault) {
@@ -73,7 +81,10 @@ final class FaultInjector {
             case CUT_OFF_ONE_BROKER -> cutOffInputLeader(chooseWorker(round, false));
             case KILL_COORDINATOR -> killWorker(chooseWorker(round, true));
             case DESTROY -> destroyWorker(chooseWorker(round, false));
-            case ROLLING_RESTART -> restartGracefully(round % WORKER_COUNT);
+            case DESTROY_TWO -> destroyOwnerAndStandby(chooseWorker(round, false));
+            case SLOW_CPU -> throttleWorker(chooseWorker(round, false));
+            case OVERLOAD -> new Overload(job, cluster, options, results).run();
+            case ROLLING_RESTART -> restartGracefully(round % job.workerCount);
             case SCALE -> scaleOutAndIn();
             case KILL_BROKER -> restartBroker(round, ChildProcess::kill);
             case STOP_BROKER -> restartBroker(round, ChildProcess::stop);
@@ -85,13 +96,18 @@ final class FaultInjector {
         // The wait of an input that arrived just before the fault belongs to the stall.
         WaitRecorder.Summary before = job.waits.summarize(faultMs - 2_500, faultMs - LOOKBACK_MS);
         results.accept("p99 before, ms", (double) before.p99Ms());
+        results.accept("longest wait before, s", before.maxMs() / 1e3);
+        if (deployment.getSystem() instanceof AttestSystem) {
+            results.accept("acquisitions", (double) (job.countLogLines(ACQUISITION_MESSAGE) - startAcquisitionCount));
+            results.accept("warnings", (double) (job.countLogLines(WARNING_LEVEL) - startWarningCount));
+        }
         return assignment;
     }
 
     /** Chooses among the workers that run a task, and waits until that process has the minimum age. */
     private int chooseWorker(int round, boolean isCoordinator) {
-        int victimIndex = IntStream.range(round, round + WORKER_COUNT)
-                .map(index -> index % WORKER_COUNT)
+        int victimIndex = IntStream.range(round, round + job.workerCount)
+                .map(index -> index % job.workerCount)
                 .filter(index -> assignment.owners().containsValue(Deployment.getWorkerName(index)))
                 .filter(index -> assignment
                         .coordinator()
@@ -134,18 +150,14 @@ final class FaultInjector {
         worker.pause();
         Host.sleep(BRIEF_PAUSE);
         worker.resume();
-        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
+        assignment = job.waitUntilSettled(job.workerCount, LoadedJob.SETTLE_TIMEOUT);
         reportFailover();
         restartFencedWorker(worker);
     }
 
     /** Cuts the worker off from the broker that leads the input of its first task. */
     private void cutOffInputLeader(int index) {
-        int partition = assignment.owners().entrySet().stream()
-                .filter(owner -> owner.getValue().equals(Deployment.getWorkerName(index)))
-                .mapToInt(Map.Entry::getKey)
-                .min()
-                .orElseThrow();
+        int partition = findFirstTask(index);
         String topic = deployment.getJob().inputTopic();
         int leaderId = ClusterAdmin.getResult(
                         cluster.getAdmin().describeTopics(List.of(topic)).allTopicNames())
@@ -157,6 +169,14 @@ final class FaultInjector {
                 .leader()
                 .id();
         cutOffWorker(index, brokerId -> brokerId == leaderId);
+    }
+
+    private int findFirstTask(int workerIndex) {
+        return assignment.owners().entrySet().stream()
+                .filter(owner -> owner.getValue().equals(Deployment.getWorkerName(workerIndex)))
+                .mapToInt(Map.Entry::getKey)
+                .min()
+                .orElseThrow();
     }
 
     private void cutOffWorker(int index, IntPredicate brokerIds) {
@@ -180,7 +200,7 @@ final class FaultInjector {
     }
 
     private void reportReturn() {
-        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
+        assignment = job.waitUntilSettled(job.workerCount, LoadedJob.SETTLE_TIMEOUT);
         results.accept("longest wait during the return, s", getStallSeconds());
     }
 
@@ -193,7 +213,7 @@ final class FaultInjector {
         long rebuildMs = System.currentTimeMillis();
         deployment.getWorker(index).start();
         observeRebuild(Deployment.getWorkerName(index), rebuildMs);
-        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.REBUILD_TIMEOUT);
+        assignment = job.waitUntilSettled(job.workerCount, LoadedJob.REBUILD_TIMEOUT);
         results.accept("longest wait during the hand-back, s", getStallSeconds());
         results.accept("time until settled, s", (System.currentTimeMillis() - rebuildMs) / 1e3);
     }
@@ -216,36 +236,79 @@ final class FaultInjector {
         }
     }
 
+    /** Destroys a worker and the standby of one of its tasks. That task waits for a rebuild, which must not slow the others. */
+    private void destroyOwnerAndStandby(int ownerIndex) {
+        String standby = Objects.requireNonNull(
+                assignment.standbys().get(findFirstTask(ownerIndex)), "the system reports no standbys");
+        List<Integer> victimIndexes = IntStream.range(0, job.workerCount)
+                .filter(index -> index == ownerIndex || Deployment.getWorkerName(index).equals(standby))
+                .boxed()
+                .toList();
+        List<String> victims = victimIndexes.stream().map(Deployment::getWorkerName).toList();
+        victimIndexes.forEach(index -> deployment.getWorker(index).kill());
+        job.waitUntilCaughtUp();
+        reportStalls(partition -> !victims.contains(assignment.owners().get(partition))
+                ? "stall of other tasks, s"
+                : victims.contains(assignment.standbys().get(partition))
+                        ? "stall of rebuilt tasks, s"
+                        : "stall of moved tasks, s");
+        startMs = System.currentTimeMillis();
+        for (int index : victimIndexes) {
+            Host.deleteDirectory(deployment.getStateDirectory(index));
+            deployment.getWorker(index).start();
+        }
+        assignment = job.waitUntilSettled(job.workerCount, LoadedJob.REBUILD_TIMEOUT);
+        results.accept("longest wait during the return, s", getStallSeconds());
+    }
+
+    private void throttleWorker(int index) {
+        try (Disturbances disturbances = new Disturbances(cluster)) {
+            disturbances.throttleProcess(deployment.getWorker(index), SLOW_CPU_THROTTLE_PERCENT);
+            Host.sleep(Duration.ofSeconds(options.faultSeconds));
+            results.accept(
+                    "tasks left on the slow worker",
+                    Collections.frequency(job.readAssignment().owners().values(), Deployment.getWorkerName(index)));
+        }
+        reportFailover();
+        reportReturn();
+    }
+
     private void restartGracefully(int index) {
         deployment.getWorker(index).stop();
         deployment.getWorker(index).start();
-        reportMoves("", WORKER_COUNT, Deployment.getWorkerName(index), LoadedJob.SETTLE_TIMEOUT);
+        reportMoves("", job.workerCount, Deployment.getWorkerName(index), LoadedJob.SETTLE_TIMEOUT);
     }
 
     private void scaleOutAndIn() {
-        String name = Deployment.getWorkerName(WORKER_COUNT);
-        job.startWorker(WORKER_COUNT);
-        reportMoves("out: ", WORKER_COUNT + 1, name, LoadedJob.REBUILD_TIMEOUT);
+        String name = Deployment.getWorkerName(job.workerCount);
+        int scaledCount = job.workerCount + options.addedWorkerCount;
+        List<Integer> addedIndexes = IntStream.range(job.workerCount, scaledCount).boxed().toList();
+        addedIndexes.forEach(job::startWorker);
+        reportMoves("out: ", scaledCount, name, LoadedJob.REBUILD_TIMEOUT);
         startMs = System.currentTimeMillis();
-        deployment.getWorker(WORKER_COUNT).stop();
-        reportMoves("in: ", WORKER_COUNT, name, LoadedJob.REBUILD_TIMEOUT);
-        Host.deleteDirectory(deployment.getStateDirectory(WORKER_COUNT));
+        addedIndexes.forEach(index -> deployment.getWorker(index).getHandle().destroy());
+        addedIndexes.forEach(index -> deployment.getWorker(index).waitForExit(LoadedJob.REBUILD_TIMEOUT));
+        reportMoves("in: ", job.workerCount, name, LoadedJob.REBUILD_TIMEOUT);
+        addedIndexes.forEach(index -> Host.deleteDirectory(deployment.getStateDirectory(index)));
     }
 
     /** A task counts as moved if its owner has changed, or was {@code worker}, to which it may have returned. */
     private void reportMoves(String prefix, int workerCount, String worker, Duration timeout) {
         Assignment after = job.waitUntilSettled(workerCount, timeout);
-        Map<Boolean, Long> longestMs = new HashMap<>();
+        reportStalls(partition -> prefix
+                + (hasMoved(partition, after) || worker.equals(assignment.owners().get(partition))
+                        ? "stall of moved tasks, s"
+                        : "stall of other tasks, s"));
+        assignment = after;
+    }
+
+    /** Reports the longest wait of the tasks for which {@code measures} gives the same name. */
+    private void reportStalls(IntFunction<String> measures) {
+        Map<String, Long> longestMs = new TreeMap<>();
         job.waits
                 .getMaxMsByPartition(startMs - LOOKBACK_MS, Long.MAX_VALUE)
-                .forEach((partition, waitMs) -> longestMs.merge(
-                        hasMoved(partition, after)
-                                || worker.equals(assignment.owners().get(partition)),
-                        waitMs,
-                        Math::max));
-        longestMs.forEach((isMoved, waitMs) ->
-                results.accept(prefix + "stall of " + (isMoved ? "moved" : "other") + " tasks, s", waitMs / 1e3));
-        assignment = after;
+                .forEach((partition, waitMs) -> longestMs.merge(measures.apply(partition), waitMs, Math::max));
+        longestMs.forEach((measure, waitMs) -> results.accept(measure, waitMs / 1e3));
     }
 
     private void restartBroker(int round, Consumer<ChildProcess> terminate) {
@@ -265,7 +328,7 @@ final class FaultInjector {
 
     /** Reports the stalls once the job has settled, and sets {@link #startMs} to that time. */
     private void reportBrokerStall(String prefix, PlainClients plain) {
-        assignment = job.waitUntilSettled(WORKER_COUNT, LoadedJob.SETTLE_TIMEOUT);
+        assignment = job.waitUntilSettled(job.workerCount, LoadedJob.SETTLE_TIMEOUT);
         double plainSeconds = plain.takeMaxWaitMs() / 1e3;
         double stallSeconds = getStallSeconds();
         results.accept(prefix + "stall, s", stallSeconds);

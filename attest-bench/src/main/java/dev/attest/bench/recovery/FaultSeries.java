@@ -26,7 +26,7 @@ record FaultSeries(LoadedJob job, Testbed testbed, RecoveryOptions options, Repo
         Instant deadline = job.budget.startSeries();
         boolean hasFailed = false;
         List<Injection> injections = new ArrayList<>();
-        Assignment assignment = job.waitUntilSettled(fault.layout.workerCount, LoadedJob.SETTLE_TIMEOUT);
+        Assignment assignment = job.waitUntilSettled(job.workerCount, LoadedJob.SETTLE_TIMEOUT);
         int round = 0;
         for (; round < injectionCount && Instant.now().isBefore(deadline); round++) {
             // The random part varies the fault's position in the commit and heartbeat intervals.
@@ -48,7 +48,7 @@ record FaultSeries(LoadedJob job, Testbed testbed, RecoveryOptions options, Repo
                 addValue("failed injections", 1);
                 new BrokerFailure(testbed.getCluster()).restoreBrokers();
                 job.restartWorkers();
-                assignment = job.waitUntilSettled(fault.layout.workerCount, LoadedJob.REBUILD_TIMEOUT);
+                assignment = job.waitUntilSettled(job.workerCount, LoadedJob.REBUILD_TIMEOUT);
             }
             job.deleteCheckedRecords();
         }

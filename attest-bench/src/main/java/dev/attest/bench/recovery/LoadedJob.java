@@ -27,6 +27,9 @@ final class LoadedJob implements AutoCloseable {
     /** The limit for a prompt result grows by this share of the time waited, for a system with long steady waits. */
     private static final double PROMPT_GROWTH = 0.05;
 
+    /** A result needs a fetch and up to two transactions. */
+    private static final long PROMPT_RESPONSE_COUNT = 12;
+
     private static final int PROMPT_CHECK_COUNT = 3;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     /** Longer than the age of an assignment, so that a move which is under way is seen. */
@@ -35,6 +38,7 @@ final class LoadedJob implements AutoCloseable {
     final Deployment deployment;
     final WaitRecorder waits;
     final TimeBudget budget;
+    final int workerCount;
 
     private final Layout layout;
     private final Cores cores;
@@ -45,6 +49,7 @@ final class LoadedJob implements AutoCloseable {
     private @Nullable LoadGenerator load;
     private int settleTimeoutCount;
     private int moveCount;
+    private int rate;
 
     /** Starts the workers, and returns once they have processed all earlier input. */
     LoadedJob(
@@ -60,7 +65,8 @@ final class LoadedJob implements AutoCloseable {
         this.cores = cores;
         this.options = options;
         this.budget = budget;
-        IntStream.range(0, layout.workerCount).forEach(this::startWorker);
+        workerCount = layout.getWorkerCount(options);
+        IntStream.range(0, workerCount).forEach(this::startWorker);
         assignments = deployment.openAssignmentReader();
         deployment.waitForResults(check);
         waits = check.startRecordingWaits();
@@ -69,7 +75,20 @@ final class LoadedJob implements AutoCloseable {
     /** Replaces the load. */
     void setRate(int ratePerWorker) {
         stopLoad();
-        load = deployment.getInput().startLoad((double) ratePerWorker * layout.workerCount);
+        rate = ratePerWorker;
+        load = deployment.getInput().startLoad((double) ratePerWorker * workerCount);
+    }
+
+    /** Returns the events/s per worker. */
+    int getRate() {
+        return rate;
+    }
+
+    /** Returns how many lines of the workers' logs contain {@code text}. */
+    long countLogLines(String text) {
+        return IntStream.range(0, workerCount)
+                .mapToLong(index -> deployment.getWorker(index).readLog().lines().filter(line -> line.contains(text)).count())
+                .sum();
     }
 
     void startWorker(int index) {
@@ -80,7 +99,7 @@ final class LoadedJob implements AutoCloseable {
     /** Replaces all workers with new processes, whatever a failed injection has left. */
     void restartWorkers() {
         deployment.killWorkers();
-        IntStream.range(0, layout.workerCount).forEach(this::startWorker);
+        IntStream.range(0, workerCount).forEach(this::startWorker);
     }
 
     Cores getCores(int workerIndex) {
@@ -112,18 +131,18 @@ final class LoadedJob implements AutoCloseable {
     }
 
     /**
-     * Waits until results are prompt, and all tasks run on exactly {@code workerCount} workers, have their standbys and
+     * Waits until results are prompt, and all tasks run on exactly {@code liveWorkerCount} workers, have their standbys and
      * stay where they are. Also returns after {@code timeout}, and throws if a worker has exited or the run is out of time.
      */
-    Assignment waitUntilSettled(int workerCount, Duration timeout) {
+    Assignment waitUntilSettled(int liveWorkerCount, Duration timeout) {
         long startMs = System.currentTimeMillis();
-        if (layout.workerCount == 1) {
+        if (workerCount == 1) {
             waitUntilPrompt(1, timeout, startMs);
             return Assignment.UNKNOWN;
         }
         Assignment previous = readAssignment();
         long changedMs = startMs;
-        while (waitUntilPrompt(workerCount, timeout, startMs)) {
+        while (waitUntilPrompt(liveWorkerCount, timeout, startMs)) {
             if (budget.isExhausted()) {
                 throw new TimeBudget.ExhaustedException();
             }
@@ -133,7 +152,7 @@ final class LoadedJob implements AutoCloseable {
             }
             previous = current;
             if (current.owners().size() == deployment.getOutput().partitionCount()
-                    && new HashSet<>(current.owners().values()).size() == workerCount
+                    && new HashSet<>(current.owners().values()).size() == liveWorkerCount
                     && !current.isRestoring()
                     && System.currentTimeMillis() - changedMs >= STABLE_MS) {
                 break;
@@ -185,7 +204,7 @@ final class LoadedJob implements AutoCloseable {
                 return false;
             }
             deployment.waitForResults(check);
-            boolean isPrompt = System.currentTimeMillis() - checkMs <= PROMPT_MS + PROMPT_GROWTH * (checkMs - startMs);
+            boolean isPrompt = System.currentTimeMillis() - checkMs <= PROMPT_MS + PROMPT_RESPONSE_COUNT * options.responseDelayMs + PROMPT_GROWTH * (checkMs - startMs);
             promptCount = isPrompt ? promptCount + 1 : 0;
         }
         return true;

@@ -26,8 +26,6 @@ import picocli.CommandLine.Option;
         mixinStandardHelpOptions = true,
         description = "Measures the longest wait of any input across a fault under load.")
 public final class RecoveryCommand implements Callable<Integer> {
-    private static final int PARTITION_COUNT = 12;
-
     @Mixin
     private TestbedOptions testbedOptions = new TestbedOptions();
 
@@ -40,7 +38,7 @@ public final class RecoveryCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "kill,restart",
             description =
-                    "kill, pause, brief-pause, cut-off, cut-off-one-broker, kill-coordinator, destroy, rolling-restart, scale, kill-broker, stop-broker, soak, restart, restart-uncached, restart-4x, disk-lost. With a cut-off, workers reach the brokers through a proxy for the whole run (default: ${DEFAULT-VALUE}).")
+                    "kill, pause, brief-pause, cut-off, cut-off-one-broker, kill-coordinator, destroy, destroy-two, slow-cpu, overload, rolling-restart, scale, kill-broker, stop-broker, soak, restart, restart-uncached, restart-4x, disk-lost. With a cut-off, workers reach the brokers through a proxy for the whole run (default: ${DEFAULT-VALUE}).")
     private List<String> faultNames = List.of();
 
     @Option(
@@ -84,17 +82,10 @@ public final class RecoveryCommand implements Callable<Integer> {
                     + "; expected 3, or 1 without kill-broker, stop-broker and cut-off-one-broker");
         }
         int workerCount = faults.stream()
-                .mapToInt(fault -> fault.layout.workerCount + (fault == Fault.SCALE ? 1 : 0))
+                .mapToInt(fault -> fault.layout.getWorkerCount(options) + (fault == Fault.SCALE ? options.addedWorkerCount : 0))
                 .max()
                 .orElseThrow();
-        if (options.timeLimitSeconds < 1) {
-            throw new IllegalArgumentException(
-                    "--time-limit-seconds is " + options.timeLimitSeconds + "; expected 1 or more");
-        }
-        if (options.throttlePercent < 0 || options.throttlePercent > 99) {
-            throw new IllegalArgumentException(
-                    "--throttle-percent is " + options.throttlePercent + "; expected 0 to 99");
-        }
+        options.checkValues();
         int seriesCount = rates.size()
                 * (int) systems.stream()
                         .flatMap(system -> faults.stream().filter(fault -> fault.isApplicableTo(system)))
@@ -105,7 +96,7 @@ public final class RecoveryCommand implements Callable<Integer> {
                 testbedOptions,
                 brokerCount,
                 workerCount * options.coresPerWorker,
-                faults.stream().anyMatch(Fault::needsProxy),
+                options.responseDelayMs > 0 || faults.stream().anyMatch(Fault::needsProxy),
                 options.replicationDelayMs)) {
             // In a reused directory, the first broker to start leads all partitions.
             new BrokerFailure(testbed.getCluster()).restoreBrokers();
@@ -138,23 +129,29 @@ public final class RecoveryCommand implements Callable<Integer> {
         boolean hasSmallCommits = layout == Layout.SMALL_COMMITS && system instanceof AttestSystem;
         Input input = new Input(
                 testbed,
-                layout + "-" + system.name(),
+                layout + "-" + system.name() + "-" + options.partitionCount,
                 Workload.DEFAULT,
-                PARTITION_COUNT,
+                options.partitionCount,
                 hasSmallCommits ? liveIdCount + importedIdCount : liveIdCount,
                 hasSmallCommits ? 0 : importedIdCount);
         try (Deployment deployment = new Deployment(testbed, system, input)) {
             if (hasSmallCommits && input.getTopic().sumEndOffsets() == 0) {
                 new SmallCommitFill(testbed, deployment, commitSize).fillState();
             }
-            deployment.importIds(layout.workerCount, layout.standbyCount);
+            deployment.importIds(layout.getWorkerCount(options), layout.standbyCount);
             try (ResultCheck check = deployment.startCheck()) {
                 if (!deployment.isFilled()) {
-                    deployment.fillState(check, layout.workerCount, layout.standbyCount);
+                    deployment.fillState(check, layout.getWorkerCount(options), layout.standbyCount);
                 }
                 try (LoadedJob job =
-                        new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), options, budget)) {
+                        new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), options, budget);
+ Disturbances disturbances = new Disturbances(testbed.getCluster())) {
+                    if (options.busyPercent > 0) {
+                        disturbances.startBusyLoops(testbed.getWorkerCores(), options.busyPercent);
+                    }
+                    setResponseDelayMs(testbed, options.responseDelayMs);
                     runSeries(testbed, job, layout, faults);
+                    setResponseDelayMs(testbed, 0);
                     job.finish();
                     report.addValue(
                             layout + " state",
@@ -164,8 +161,14 @@ public final class RecoveryCommand implements Callable<Integer> {
                 }
             }
             if (options.isInputDiscarded) {
-                deployment.deleteState(layout.workerCount);
+                deployment.deleteState(layout.getWorkerCount(options));
             }
+        }
+    }
+
+    private void setResponseDelayMs(Testbed testbed, int delayMs) {
+        if (options.responseDelayMs > 0) {
+            testbed.getWorkerNetwork().setResponseDelayMs(delayMs);
         }
     }
 
@@ -191,7 +194,7 @@ public final class RecoveryCommand implements Callable<Integer> {
 
     private void warmUp(LoadedJob job, Layout layout, int rate) {
         job.setRate(rate);
-        job.waitUntilSettled(layout.workerCount, LoadedJob.REBUILD_TIMEOUT);
+        job.waitUntilSettled(layout.getWorkerCount(options), LoadedJob.REBUILD_TIMEOUT);
         Duration duration = Duration.ofSeconds(options.warmUpSeconds);
         Host.sleep(duration);
         long endMs = System.currentTimeMillis();
@@ -211,7 +214,7 @@ public final class RecoveryCommand implements Callable<Integer> {
                 deployment.getSystem().name(),
                 "million IDs",
                 (input.getLiveIdCount() + input.getImportedIdCount()) / 1e6);
-        for (int index = 0; index < layout.workerCount; index++) {
+        for (int index = 0; index < layout.getWorkerCount(options); index++) {
             report.addValue(
                     scenario,
                     deployment.getSystem().name(),

@@ -12,14 +12,8 @@ import java.util.stream.IntStream;
 
 /** Runs the job without a failure, while a busy loop competes for each worker's cores. {@code results} receives the measures. */
 record Soak(LoadedJob job, LocalCluster cluster, RecoveryOptions options, ObjDoubleConsumer<String> results) {
-    private static final int WORKER_COUNT = Layout.STANDBY.workerCount;
-
-    /** Stops process $1 for $2 seconds and continues it for $3, in turn. Unlike a CPU quota, it needs no privilege. */
-    private static final String THROTTLE_SCRIPT =
-            "trap 'kill -CONT $1; exit' TERM; while kill -STOP $1; do sleep $2; kill -CONT $1; sleep $3; done";
-
     void run() {
-        List<ChildProcess> disturbances = startDisturbances();
+        Disturbances disturbances = startDisturbances();
         long startMs = System.currentTimeMillis();
         double startCpuSeconds = sumCpuSeconds();
         int startMoveCount = job.getMoveCount();
@@ -34,8 +28,8 @@ record Soak(LoadedJob job, LocalCluster cluster, RecoveryOptions options, ObjDou
         results.accept("length, s", seconds);
         results.accept(
                 "cores used per worker, without the busy loop",
-                (sumCpuSeconds() - startCpuSeconds) / seconds / WORKER_COUNT);
-        disturbances.forEach(ChildProcess::stop);
+                (sumCpuSeconds() - startCpuSeconds) / seconds / job.workerCount);
+        disturbances.close();
         job.waitUntilCaughtUp();
         results.accept("tasks moved", job.getMoveCount() - startMoveCount);
         results.accept("stall, s", job.waits.summarize(startMs, Long.MAX_VALUE).maxMs() / 1e3);
@@ -45,31 +39,19 @@ record Soak(LoadedJob job, LocalCluster cluster, RecoveryOptions options, ObjDou
         }
     }
 
-    private List<ChildProcess> startDisturbances() {
-        List<ChildProcess> processes = new ArrayList<>();
-        for (int index = 0; index < WORKER_COUNT; index++) {
-            processes.add(cluster.startProcess(
-                    "busy-loop",
-                    job.getCores(index).confineCommand(List.of("sh", "-c", "while :; do :; done")),
-                    Map.of()));
+    private Disturbances startDisturbances() {
+        Disturbances disturbances = new Disturbances(cluster);
+        for (int index = 0; index < job.workerCount; index++) {
+            disturbances.startBusyLoop(job.getCores(index));
             if (options.throttlePercent > 0) {
-                List<String> command = List.of(
-                        "sh",
-                        "-c",
-                        THROTTLE_SCRIPT,
-                        "throttle",
-                        String.valueOf(
-                                job.deployment.getWorker(index).getHandle().pid()),
-                        String.valueOf(options.throttlePercent / 1e3),
-                        String.valueOf((100 - options.throttlePercent) / 1e3));
-                processes.add(cluster.startProcess("throttle", command, Map.of()));
+                disturbances.throttleProcess(job.deployment.getWorker(index), options.throttlePercent);
             }
         }
-        return processes;
+        return disturbances;
     }
 
     private double sumCpuSeconds() {
-        return IntStream.range(0, WORKER_COUNT)
+        return IntStream.range(0, job.workerCount)
                 .mapToDouble(index -> Host.getCpuSeconds(job.deployment.getWorker(index)))
                 .sum();
     }

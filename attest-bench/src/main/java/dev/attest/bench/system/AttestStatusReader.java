@@ -55,12 +55,16 @@ final class AttestStatusReader implements AssignmentReader {
             throw new UncheckedIOException(e);
         }
         Map<Integer, String> owners = new TreeMap<>();
+        Map<Integer, String> firstStandbys = new TreeMap<>();
         boolean isRestoring = false;
         for (JsonNode task : status.path("tasks")) {
             if (task.path("phase").asText().equals("RUNNING")) {
                 owners.put(task.path("partition").asInt(), task.path("worker").asText());
             }
             JsonNode standbys = task.path("standbys");
+            if (!standbys.isEmpty()) {
+                firstStandbys.put(task.path("partition").asInt(), standbys.get(0).path("worker").asText());
+            }
             isRestoring |= standbys.size() != 1
                     || !standbys.get(0).path("phase").asText().equals("STANDBY")
                     || standbys.get(0).path("changelog_lag").asLong() > MAX_STANDBY_LAG;
@@ -70,6 +74,6 @@ final class AttestStatusReader implements AssignmentReader {
                 .filter(worker -> worker.path("coordinator").asBoolean())
                 .map(worker -> worker.path("name").asText())
                 .findFirst();
-        return new Assignment(owners, coordinator, isRestoring);
+        return new Assignment(owners, firstStandbys, coordinator, isRestoring);
     }
 }

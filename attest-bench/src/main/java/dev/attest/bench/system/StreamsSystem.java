@@ -99,6 +99,6 @@ public record StreamsSystem(String name, List<String> properties) implements Sys
                 || Collections.max(taskCounts.values()) - Collections.min(taskCounts.values()) > 1
                 || taskCounts.keySet().stream()
                         .anyMatch(worker -> new LagFile(logFile.resolveSibling(worker)).readLag() > MAX_STANDBY_LAG);
-        return new Assignment(owners, Optional.empty(), isRestoring);
+        return new Assignment(owners, Map.of(), Optional.empty(), isRestoring);
     }
 }

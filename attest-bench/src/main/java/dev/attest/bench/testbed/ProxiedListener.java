@@ -41,6 +41,10 @@ public final class ProxiedListener implements AutoCloseable {
         return options.withProperty(name, options.properties().getOrDefault(name, defaultValue) + suffix);
     }
 
+    public void setResponseDelayMs(long delayMs) {
+        proxy.setResponseDelayMs(delayMs);
+    }
+
     String getBootstrapServers() {
         return IntStream.range(0, brokerCount)
                 .mapToObj(id -> "127.0.0.1:" + proxyPortPrefix + id)

@@ -20,7 +20,8 @@ class AttestStatusReaderTest {
         String status = """
                 {"workers":[{"name":"a","coordinator":false},{"name":"b","coordinator":true}],
                  "tasks":[{"partition":7,"phase":"RUNNING","worker":"a","standbys":[%s]}]}""".formatted(standbys);
-        assertThat(AttestStatusReader.parseStatus(status))
-                .isEqualTo(new Assignment(Map.of(7, "a"), Optional.of("b"), isRestoring));
+        Map<Integer, String> firstStandbys = standbys.isEmpty() ? Map.of() : Map.of(7, "b");
+        assertThat(AttestStatusReader.parseStatus(status.replaceFirst("\\[\\{(?=\"phase)", "[{\"worker\":\"b\",")))
+                .isEqualTo(new Assignment(Map.of(7, "a"), firstStandbys, Optional.of("b"), isRestoring));
     }
 }

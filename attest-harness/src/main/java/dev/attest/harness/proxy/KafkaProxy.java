@@ -42,6 +42,7 @@ public final class KafkaProxy implements AutoCloseable {
 
     private volatile long connectionDelayMs;
     private volatile long fetchDelayMs;
+    private volatile long responseDelayMs;
 
     /** Delays the first request of each new connection, as TLS and SASL handshakes do on a slow network. */
     public void setConnectionDelayMs(long connectionDelayMs) {
@@ -51,6 +52,11 @@ public final class KafkaProxy implements AutoCloseable {
     /** Delays each response to a fetch. Between brokers, that slows the replication. */
     public void setFetchDelayMs(long fetchDelayMs) {
         this.fetchDelayMs = fetchDelayMs;
+    }
+
+    /** Delays every response, as the queues of a saturated broker do. */
+    public void setResponseDelayMs(long responseDelayMs) {
+        this.responseDelayMs = responseDelayMs;
     }
 
     /** Starts to forward {@code proxyPort} to {@code brokerPort}. */
@@ -145,8 +151,9 @@ public final class KafkaProxy implements AutoCloseable {
                                 .keySet());
             }
             applyRules(exchange.request(), false);
-            if (fetchDelayMs > 0 && exchange.request().apiKey() == ApiKeys.FETCH) {
-                Thread.sleep(fetchDelayMs);
+            long delayMs = responseDelayMs + (exchange.request().apiKey() == ApiKeys.FETCH ? fetchDelayMs : 0);
+            if (delayMs > 0) {
+                Thread.sleep(delayMs);
             }
             client.getOutputStream().write(frame);
         }
