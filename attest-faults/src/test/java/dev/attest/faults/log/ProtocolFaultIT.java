@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import org.apache.kafka.common.utils.Utils;
 import dev.attest.config.AttestConfig;
 import dev.attest.faults.log.VirtualCluster.Treatment;
 import dev.attest.harness.cluster.BrokerOptions;
@@ -296,6 +297,40 @@ class ProtocolFaultIT {
                         .isEqualTo(index % KafkaFixture.PARTITION_COUNT == 1 ? 1 : 0);
             }
             assertThat(requestCount.get()).isBetween(1, lookups.size() - 1);
+        }
+    }
+
+    /** A failover asks for the ends of many partitions, and the follower's queue is longer than the timeout of its check. */
+    @Test
+    void offsetLookupsOnSlowBrokersSucceedInFewRequests() {
+        int topicCount = 5;
+        int largePartitionCount = 1_024;
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            List<TopicPartition> partitions = new ArrayList<>();
+            for (int index = 0; index < topicCount; index++) {
+                String topic = fixture.topics.applicationId() + "-slow-" + index;
+                int partitionCount = index == 0 ? largePartitionCount : 1;
+                real.createTopic(topic, partitionCount);
+                for (int partition = 0; partition < partitionCount; partition += 16) {
+                    partitions.add(new TopicPartition(topic, partition));
+                }
+            }
+            partitions.stream().map(log::getOffsets).toList().forEach(fixture::waitFor);
+            AtomicInteger requestCount = new AtomicInteger();
+            cluster.treatments = api -> {
+                if (api == ApiKeys.DESCRIBE_TOPIC_PARTITIONS) {
+                    requestCount.incrementAndGet();
+                    Utils.sleep(600);
+                }
+                return Treatment.NONE;
+            };
+
+            var lookups = partitions.stream().map(log::getHighWatermark).toList();
+
+            lookups.forEach(lookup -> assertThat(fixture.waitFor(lookup)).isZero());
+            assertThat(requestCount.get()).isLessThanOrEqualTo(VirtualCluster.BROKER_COUNT * (topicCount + 5));
         }
     }
 

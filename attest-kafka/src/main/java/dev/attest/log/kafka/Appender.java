@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import java.util.function.Predicate;
 import dev.attest.log.AppendResult;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.kafka.protocol.BrokerConnections;
@@ -125,15 +126,10 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
     }
 
     @Override
-    public int countFitting(List<Append> appends) {
-        long sizeBytes = 0;
-        for (int index = 0; index < appends.size(); index++) {
-            sizeBytes += appends.get(index).maxSizeBytes();
-            if (sizeBytes > MAX_REQUEST_BYTES) {
-                return Math.max(1, index);
-            }
-        }
-        return appends.size();
+    public Predicate<Append> createFilter(Append oldest) {
+        AtomicLong sizeBytes = new AtomicLong();
+        long maxBytes = Math.max(MAX_REQUEST_BYTES, oldest.maxSizeBytes());
+        return append -> sizeBytes.addAndGet(append.maxSizeBytes()) <= maxBytes;
     }
 
     @Override

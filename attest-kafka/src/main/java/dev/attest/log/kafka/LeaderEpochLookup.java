@@ -1,5 +1,6 @@
 package dev.attest.log.kafka;
 
+import java.util.function.Predicate;
 import dev.attest.log.LeaderChanges;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.RequestLoop;
@@ -65,10 +66,9 @@ enum LeaderEpochLookup implements RequestType<LeaderEpochLookup.Query, EpochEndO
 
     /** A request names a partition once. */
     @Override
-    public int countFitting(List<Query> inputs) {
+    public Predicate<Query> createFilter(Query oldest) {
         Set<TopicPartition> partitions = new HashSet<>();
-        return (int)
-                inputs.stream().map(Query::partition).takeWhile(partitions::add).count();
+        return query -> partitions.add(query.partition());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.function.Predicate;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
 import dev.attest.log.kafka.fetch.BatchDecoder;
@@ -57,11 +58,9 @@ public enum BatchLookup implements RequestType<BatchLookup.Query, BatchPage> {
 
     /** A request names a partition once. */
     @Override
-    public int countFitting(List<Query> inputs) {
+    public Predicate<Query> createFilter(Query oldest) {
         Set<TopicPartition> partitions = new HashSet<>();
-        return (int) inputs.stream()
-                .takeWhile(query -> partitions.add(query.partition()))
-                .count();
+        return query -> partitions.add(query.partition());
     }
 
     @Override

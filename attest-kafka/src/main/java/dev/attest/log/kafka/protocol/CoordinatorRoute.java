@@ -22,6 +22,9 @@ public final class CoordinatorRoute implements Route {
     private @Nullable CompletableFuture<Node> lookup;
     private long foundMs;
 
+    /** Stays in use during a lookup that only a delay has caused, so that its calls keep their turn on a busy connection. */
+    private @Nullable Node coordinator;
+
     public CoordinatorRoute(RequestLoop loop, CoordinatorType type, String key) {
         this.loop = loop;
         this.type = type;
@@ -48,18 +51,20 @@ public final class CoordinatorRoute implements Route {
                 return readCoordinator(response);
             });
         }
-        return lookup.getNow(null);
+        coordinator = lookup.getNow(coordinator);
+        return coordinator;
     }
 
     @Override
     public void handleDelay() {
-        if (BrokerConnections.getNowMs() - foundMs >= LOOKUP_INTERVAL_MS) {
-            handleFailure();
+        if (lookup != null && lookup.isDone() && BrokerConnections.getNowMs() - foundMs >= LOOKUP_INTERVAL_MS) {
+            lookup = null;
         }
     }
 
     @Override
     public void handleFailure() {
         lookup = null;
+        coordinator = null;
     }
 }

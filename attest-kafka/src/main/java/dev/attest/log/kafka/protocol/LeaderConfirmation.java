@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.function.Predicate;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,14 @@ import org.apache.kafka.common.requests.DescribeTopicPartitionsResponse;
  * on {@code min.insync.replicas} replicas, each of which knows the successor's epoch ({@code journal/deposed-leaders.md}).
  */
 public final class LeaderConfirmation {
-    private static final int PAGE_SIZE = 128;
+    /** Below the default of the broker's {@code max.request.partition.size.limit}. */
+    private static final int PAGE_SIZE = 1_024;
+
+    private static final int SMALL_PAGE_SIZE = 128;
+
+    /** After this wait for the connection, further requests cost more than a longer response (journal/saturation.md). */
+    private static final long MAX_SMALL_PAGE_WAIT_MS = 20;
+
     private static final long TIMEOUT_MS = 2_000;
     private static final RequestLoop.Policy POLICY = new RequestLoop.Policy(0, TIMEOUT_MS, /* isRepeatable= */ false);
 
@@ -97,14 +105,24 @@ public final class LeaderConfirmation {
                 route,
                 policy,
                 new Page(partition.topic(), partition.partition() / PAGE_SIZE),
-                new EpochCheck(partition, isExpectedEpoch));
+                new EpochCheck(partition, isExpectedEpoch, BrokerConnections.getNowMs()));
     }
 
-    private record EpochCheck(TopicPartition partition, IntPredicate isExpectedEpoch) {}
+    private record EpochCheck(TopicPartition partition, IntPredicate isExpectedEpoch, long startMs) {
+        int getSmallPageIndex() {
+            return partition.partition() / SMALL_PAGE_SIZE;
+        }
+    }
 
-    /** A request describes a range of one topic's partitions, so the checks within {@link #PAGE_SIZE} partitions share one. */
+    /** A request describes a range of one topic's partitions, so the checks within {@link #PAGE_SIZE} partitions can share one. */
     private record Page(String topic, int index)
             implements RequestType<EpochCheck, DescribeTopicPartitionsResponsePartition> {
+        @Override
+        public Predicate<EpochCheck> createFilter(EpochCheck oldest) {
+            boolean hasWaited = BrokerConnections.getNowMs() - oldest.startMs() > MAX_SMALL_PAGE_WAIT_MS;
+            return check -> hasWaited || check.getSmallPageIndex() == oldest.getSmallPageIndex();
+        }
+
         @Override
         public AbstractRequest.Builder<?> createRequest(List<EpochCheck> checks, BrokerConnections connections) {
             IntSummaryStatistics range = checks.stream()

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestLoop implements ThreadSupervisor.Job {
     /**
      * @param connectionIndex 0 for a request that is answered at once; any other is kept away from those
+     * @param timeoutMs does not include the time behind other requests that the broker answers
      * @param isRepeatable whether a request is sent again after a transient error
      */
     public record Policy(int connectionIndex, long timeoutMs, boolean isRepeatable) {
@@ -243,13 +244,26 @@ public final class RequestLoop implements ThreadSupervisor.Job {
         return deadlineMs;
     }
 
+    /**
+     * The calls that wait for their first turn on a connection that answers do not time out. On a slow broker they would
+     * return to the end of the queue, and never be sent (journal/saturation.md).
+     */
+    private void restartTimeouts(Node connection, ClientResponse response) {
+        for (Call<?, ?> call : calls) {
+            if (!call.isInFlight && call.failureCount == 0 && call.connection.idString().equals(connection.idString())) {
+                long timeoutMs = Math.max(call.policy.timeoutMs(), 2 * response.requestLatencyMs());
+                call.deadlineMs = Math.max(call.deadlineMs, response.receivedTimeMs() + timeoutMs);
+            }
+        }
+    }
+
     private final class Call<I, O> {
         final CompletableFuture<O> result = new CompletableFuture<>();
         final Route route;
         final Policy policy;
         final RequestType<I, O> type;
         final I input;
-        final long deadlineMs;
+        long deadlineMs;
         Node connection = Node.noNode();
         boolean isInFlight;
         int failureCount;
@@ -301,11 +315,12 @@ public final class RequestLoop implements ThreadSupervisor.Job {
                 candidates.forEach(call -> call.route.handleDelay());
                 return;
             }
-            List<Call<I, O>> typed =
-                    candidates.stream().map(call -> (Call<I, O>) call).toList();
-            List<I> waiting = typed.stream().map(call -> call.input).toList();
-            List<I> inputs = waiting.subList(0, type.countFitting(waiting));
-            List<Call<I, O>> batch = typed.subList(0, inputs.size());
+            Predicate<I> filter = type.createFilter(input);
+            List<Call<I, O>> batch = candidates.stream()
+                    .map(call -> (Call<I, O>) call)
+                    .filter(call -> filter.test(call.input))
+                    .toList();
+            List<I> inputs = batch.stream().map(call -> call.input).toList();
             AbstractRequest.Builder<?> request;
             try {
                 request = type.createRequest(inputs, connections);
@@ -329,6 +344,7 @@ public final class RequestLoop implements ThreadSupervisor.Job {
                 if (body == null) {
                     throw new DisconnectException("no response from " + connection);
                 }
+                restartTimeouts(connection, response);
                 results = type.readResponse(inputs, body);
             } catch (RuntimeException e) {
                 results = unused -> {

@@ -1,5 +1,6 @@
 package dev.attest.log.kafka.protocol;
 
+import java.util.function.Predicate;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -7,9 +8,9 @@ import org.apache.kafka.common.requests.AbstractResponse;
 
 /** Turns the calls that wait for one broker into one request. A {@link RequestLoop} calls it on its thread. */
 public interface RequestType<I, O> {
-    /** Returns how many of the first {@code inputs} fit into a request: at least one. */
-    default int countFitting(List<I> inputs) {
-        return inputs.size();
+    /** Returns a filter that sees the waiting inputs once, from {@code oldest} on, and accepts those of its request. */
+    default Predicate<I> createFilter(I oldest) {
+        return input -> true;
     }
 
     AbstractRequest.Builder<?> createRequest(List<I> inputs, BrokerConnections connections);
