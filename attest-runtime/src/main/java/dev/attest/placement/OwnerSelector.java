@@ -58,14 +58,14 @@ final class OwnerSelector {
         }
     }
 
-    /** It waits for the standbys' measurements, so that it builds a further copy only if none of them is faster. */
+    /** A worker measures its speed once it has a copy. Selecting among the first results would send all tasks to one worker. */
     private void relieveOwner(Assignment assignment, WorkerView owner) {
-        if (assignment.standbys.stream().noneMatch(worker -> worker.isAvailable() && !worker.hasRecentSpeed())) {
-            handOver(
-                    assignment,
-                    owner,
-                    worker -> worker.isAvailable() && !worker.missesBroker() && worker.isMuchFasterThan(owner));
-        }
+        handOver(
+                assignment,
+                owner,
+                worker -> worker.isAvailable()
+                        && !worker.missesBroker()
+                        && (!worker.hasRecentSpeed() || worker.isMuchFasterThan(owner)));
     }
 
     /** The previous owner runs a task until the receiver claims it, which a receiver that has fallen behind does not. */
@@ -137,7 +137,7 @@ final class OwnerSelector {
         // A leaving owner still runs the task. It does not wait for transfers of other tasks, which defer the warm-up.
         boolean awaitsWarmUp =
                 owner.status() == Status.LEAVING && best.isWarmUpPending(task) && !best.isReceivingFiles();
-        boolean lacksCapacity = owner.isDegraded() && owner.acceptsTasks() && best.isLagging();
+        boolean lacksCapacity = owner.isDegraded() && owner.acceptsTasks() && (best.isLagging() || !best.isMuchFasterThan(owner));
         if ((best.isCaughtUp(task) && !awaitsWarmUp && !lacksCapacity)
                 || owner.hasPhase(task, PhaseName.HALTED)
                 || (!owner.hasCopy(task) && best.getOffset(task) >= owner.getOffset(task))) {
