@@ -25,6 +25,9 @@ final class BrokerProbe {
     /** The requests per timeout of a witness. Any other worker sends one, because a broker failure stalls them all. */
     private static final int WITNESS_REQUEST_COUNT = 6;
 
+    /** A broker is unreachable after this many of the other brokers' round trips, and after the probe timeout. */
+    private static final int ROUND_TRIP_FACTOR = 4;
+
     private static final CompletableFuture<LogDescription> NO_DESCRIPTION = new CompletableFuture<>();
 
     private static final class Broker {
@@ -36,6 +39,10 @@ final class BrokerProbe {
 
         long unansweredSinceMs = Long.MAX_VALUE;
         long sentMs;
+
+        /** The longest recent time of a request. Each answer halves the earlier ones. */
+        long roundTripMs;
+
         long answerMs = Long.MIN_VALUE / 2;
         long unreachableMs = Long.MIN_VALUE / 2;
     }
@@ -95,6 +102,7 @@ final class BrokerProbe {
                 if (!broker.request.isCompletedExceptionally()) {
                     broker.unansweredSinceMs = Long.MAX_VALUE;
                     broker.answerMs = nowMs;
+                    broker.roundTripMs = Math.max(broker.roundTripMs / 2, nowMs - broker.sentMs);
                     answeredRequestMs = Math.max(answeredRequestMs, broker.sentMs);
                 }
                 broker.request = null;
@@ -103,7 +111,7 @@ final class BrokerProbe {
         brokers.forEach((id, broker) -> {
             // Workers notice the failure and the return of a broker at different times. The two margins keep one worker
             // from calling it reachable while another calls it unreachable.
-            if (broker.unansweredSinceMs <= Math.min(nowMs - timeoutMs, answeredRequestMs - timeoutMs / 2)) {
+            if (broker.unansweredSinceMs <= Math.min(nowMs - computeTimeoutMs(broker), answeredRequestMs - timeoutMs / 2)) {
                 broker.unreachableMs = nowMs;
                 unreachable.add(id);
             } else if (isWitness
@@ -114,7 +122,7 @@ final class BrokerProbe {
             }
         });
         if (!reachability.unreachable().containsAll(unreachable)) {
-            LOGGER.warn("Brokers {} have not answered this worker for {} ms", unreachable, timeoutMs);
+            LOGGER.warn("Brokers {} have not answered this worker for {} ms or more", unreachable, timeoutMs);
         }
         reachability = new Reachability(reachable, unreachable);
         boolean isLate =
@@ -126,6 +134,16 @@ final class BrokerProbe {
             sendRequests(nowMs);
         }
         return reachability;
+    }
+
+    /** The broker's own round trips do not count, because a move also cures a slow path to it. */
+    private long computeTimeoutMs(Broker broker) {
+        long roundTripMs = brokers.values().stream()
+                .filter(other -> !other.equals(broker))
+                .mapToLong(other -> other.roundTripMs)
+                .max()
+                .orElse(0);
+        return Math.max(timeoutMs, Math.min(ROUND_TRIP_FACTOR * roundTripMs, context.timing().allowanceMs()));
     }
 
     /** A description is large, and an overload stalls all workers, so an owner asks for one only when a probe is late. */

@@ -215,6 +215,11 @@ public final class Member {
         return report != null && report.isLagging();
     }
 
+    long getWaitMs() {
+        SpeedReport report = getSpeedReport();
+        return report == null ? 0 : report.waitMs();
+    }
+
     boolean needsSpeedComparison() {
         SpeedReport report = getSpeedReport();
         return report != null && report.needsComparison();

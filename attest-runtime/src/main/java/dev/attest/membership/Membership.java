@@ -22,6 +22,8 @@ public final class Membership {
     /** A stall that several members share is no broker failure once it has lasted this many progress timeouts. */
     private static final int SHARED_STALL_FACTOR = 3;
 
+    private static final int WAIT_ALLOWANCE_FACTOR = 2;
+
     private final MembershipContext context;
     private final long selfStartMs;
     private final long intervalMs;
@@ -254,7 +256,7 @@ public final class Membership {
             boolean isShared = slowMembers.stream()
                     .anyMatch(other -> !other.equals(member)
                             && Math.abs(other.getStalledMs() - member.getStalledMs()) < progressMs / 2);
-            if (member.getStalledMs() >= (isShared ? SHARED_STALL_FACTOR : 1) * progressMs
+            if (member.getStalledMs() >= (isShared ? SHARED_STALL_FACTOR : 1) * progressMs + computeWaitAllowanceMs()
                     && member.markStalled(nowMs)) {
                 changeCount++;
             }
@@ -299,6 +301,17 @@ public final class Membership {
                 .count();
         long excessCount = Math.max(0, affectedCount - 2 - members.size() / 200);
         return Math.min(progressMs / 2, excessCount * context.timing().probeTimeoutMs());
+    }
+
+    /**
+     * Extends the time for which a task must stall before it moves. While input waits on most workers, it would wait on
+     * the next one too, and the move would add a fence and acquisitions to the cause (journal/saturation.md).
+     */
+    public long computeWaitAllowanceMs() {
+        long[] waitsMs =
+                listLiveMembers().stream().mapToLong(Member::getWaitMs).sorted().toArray();
+        long medianMs = waitsMs.length == 0 ? 0 : waitsMs[(waitsMs.length - 1) / 2];
+        return Math.min(WAIT_ALLOWANCE_FACTOR * medianMs, context.settings().progressTimeoutMs());
     }
 
     /** Returns whether this worker has read the heartbeat topic up to a recent time. */

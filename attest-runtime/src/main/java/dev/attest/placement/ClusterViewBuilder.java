@@ -68,7 +68,7 @@ final class ClusterViewBuilder {
                     leaders.getBrokers(partition)));
         }
         List<Member> live = membership.listLiveMembers();
-        long cutStartMs = nowMs - membership.computeOverloadAllowanceMs(nowMs);
+        long cutStartMs = nowMs - Math.max(membership.computeOverloadAllowanceMs(nowMs), membership.computeWaitAllowanceMs());
         List<WorkerView> workers = membership.getMembers().stream()
                 .filter(member -> !member.isDead() || named.contains(member))
                 .map(member -> createView(member, tasks, live.size(), cutStartMs, nowMs))

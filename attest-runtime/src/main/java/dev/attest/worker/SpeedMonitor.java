@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class SpeedMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpeedMonitor.class);
     private static final long PROBE_INTERVAL_MS = 3_000;
+    private static final int MAX_DOUBLING_COUNT = 3;
     private static final long MAX_RECENT_AGE_MS = 2 * PROBE_INTERVAL_MS;
     private static final long RATE_WINDOW_MS = 1_000;
 
@@ -40,6 +41,10 @@ final class SpeedMonitor {
     private @Nullable Speed speed;
     private boolean isBottleneck;
     private int slowResultCount;
+
+    /** The normal results during the present wait, which has another cause, such as slow brokers. */
+    private int needlessProbeCount;
+
     private long measuredMs = Long.MIN_VALUE / 2;
     private long normalSinceMs = Long.MAX_VALUE;
     private long sufficientSinceMs = Long.MAX_VALUE;
@@ -97,7 +102,9 @@ final class SpeedMonitor {
         updateBottleneck(nowMs);
         boolean isSuspect = waitMs >= SpeedReport.MIN_SUSPECT_WAIT_MS;
         boolean isUnconfirmed = slowResultCount > 0 && slowResultCount < MIN_SLOW_RESULT_COUNT;
-        boolean isDue = nowMs - measuredMs >= PROBE_INTERVAL_MS || isUnconfirmed;
+        needlessProbeCount = isSuspect && !isRequested && !isBottleneck && slowResultCount == 0 ? needlessProbeCount : 0;
+        long intervalMs = PROBE_INTERVAL_MS << Math.min(needlessProbeCount, MAX_DOUBLING_COUNT);
+        boolean isDue = nowMs - measuredMs >= intervalMs || isUnconfirmed;
         if (measurement == null && isDue && (isSuspect || isBottleneck || isRequested)) {
             measurement = scheduling.watch(probe.measureSpeed());
         }
@@ -113,6 +120,7 @@ final class SpeedMonitor {
             isBottleneck = false;
             LOGGER.info("The CPU and the disk of this worker have recovered");
         }
+        needlessProbeCount++;
         speed = result;
     }
 

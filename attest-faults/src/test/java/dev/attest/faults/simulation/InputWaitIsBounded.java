@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import java.util.Arrays;
 import dev.attest.faults.simulation.history.History;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,25 +17,30 @@ final class InputWaitIsBounded {
     private final List<TreeMap<Long, Long>> readableTimesMs = new ArrayList<>();
 
     private long limitMs = Long.MAX_VALUE;
-    private long longestWaitMs;
+    private final long[] longestWaitsMs;
 
     InputWaitIsBounded(Environment environment, History history) {
         this.environment = environment;
         this.history = history;
+        longestWaitsMs = new long[environment.scenario().taskCount()];
         for (int task = 0; task < environment.scenario().taskCount(); task++) {
             readableTimesMs.add(new TreeMap<>());
         }
         checkWaits();
     }
 
-    /** Also restarts {@link #getLongestWaitMs}. */
+    /** Also restarts {@link #getLongestWaitMs()}. */
     void setLimitMs(long newLimitMs) {
         limitMs = newLimitMs;
-        longestWaitMs = 0;
+        Arrays.fill(longestWaitsMs, 0);
     }
 
     long getLongestWaitMs() {
-        return longestWaitMs;
+        return Arrays.stream(longestWaitsMs).max().orElseThrow();
+    }
+
+    long getLongestWaitMs(int task) {
+        return longestWaitsMs[task];
     }
 
     private void checkWaits() {
@@ -49,7 +55,7 @@ final class InputWaitIsBounded {
                     .readCommitted(timesMs.isEmpty() ? firstOffset : timesMs.lastKey() + 1)
                     .forEach(record -> timesMs.put(record.offset(), nowMs));
             long waitMs = timesMs.isEmpty() ? 0 : nowMs - timesMs.firstEntry().getValue();
-            longestWaitMs = Math.max(longestWaitMs, waitMs);
+            longestWaitsMs[task] = Math.max(longestWaitsMs[task], waitMs);
             if (waitMs > limitMs) {
                 environment
                         .recorder()

@@ -20,33 +20,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Records cost CPU time and reads, and each of three workers uses a fifth of its core unless a test says otherwise. */
-class SlowWorkerTest extends LoadedFleetTestBase {
+class SlowWorkerTest extends EvenLoadTestBase {
     private static final Speed SLOW_DISK = new Speed(100, 20_000);
     private static final Speed SLOW_CPU = new Speed(10, 100);
     private static final long MAX_WAIT_MS = 3_000;
-    private static final long RECORD_CPU_MICROS = 10_000;
-    private static final int RECORD_READ_COUNT = 5;
 
     private final WorkerHealth health =
             new WorkerHealth(AttestConfig.of(Map.of("bootstrap.servers", "localhost:1", "application.id", "payments")));
-    private InputWaitIsBounded waits;
-    private long inputIntervalMs = 200;
-    private int hotRecordCount;
-    private int acquisitionCount;
-
-    @Override
-    void addObservers() {
-        History history = new History(environment.workload(), TASK_COUNT);
-        environment.cluster().setListener(new LogObserver(environment, history));
-        recorder.addInvariant(new ExactlyOnce(history));
-        recorder.addInvariant(new NoStallIsSilent(environment, fleet, history, report -> report));
-        recorder.addInvariant(event -> acquisitionCount += event instanceof Event.Verified ? 1 : 0);
-        waits = new InputWaitIsBounded(environment, history);
-        fleet.machines()
-                .forEach(machine -> machine.setOnNextStart(
-                        process -> process.getHardware().setRecordCost(RECORD_CPU_MICROS, RECORD_READ_COUNT)));
-    }
 
     /** One of the three workers is the coordinator. */
     @ParameterizedTest
@@ -225,38 +205,8 @@ class SlowWorkerTest extends LoadedFleetTestBase {
         assertThat(acquisitionCount).isLessThanOrEqualTo(5 * 2 * TASK_COUNT / 3);
     }
 
-    /** Replaces the skewed bursts with an even load, and runs until the placement has settled. */
-    private void startLoad(int workerCount, int standbyCount) {
-        startWorkers(workerCount, standbyCount, TASK_COUNT, 0);
-        producer.stop();
-        runFor(20_000);
-        appendInput();
-        runFor(20_000);
-        acquisitionCount = 0;
-    }
-
-    private void appendInput() {
-        producer.appendToAll();
-        IntStream.range(0, hotRecordCount).forEach(index -> producer.appendTo(0));
-        scheduler.schedule(inputIntervalMs, this::appendInput);
-    }
-
-    private WorkerProcess getProcess(int index) {
-        return fleet.machines().get(index).getProcess();
-    }
-
-    private WorkerStatus getStatus(int index) {
-        return getProcess(index).getStatus();
-    }
-
     private void setSpeed(int index, Speed speed) {
         getProcess(index).getHardware().setSpeed(speed);
-    }
-
-    private long countTasks(int index) {
-        return getStatus(index).report().copies().stream()
-                .filter(copy -> copy.phase() == PhaseName.RUNNING)
-                .count();
     }
 
     private Optional<String> findReadinessProblem(int index) {
