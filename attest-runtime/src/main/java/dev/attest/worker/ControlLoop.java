@@ -70,6 +70,7 @@ final class ControlLoop extends Loop {
     private final TaskDispatcher dispatcher;
     private final OverloadDetector overload = new OverloadDetector();
     private final SpeedMonitor speed;
+    private final StallLog stallLog;
     private final QueryRouter queries;
     private final LostControlTail lostTail;
     private final RestoreWatch restoreWatch;
@@ -155,6 +156,7 @@ final class ControlLoop extends Loop {
                 .limit(settings.threadCount())
                 .toList();
         speed = new SpeedMonitor(environment.speedProbe(), this);
+        stallLog = new StallLog(settings.progressTimeoutMs());
         drain = new StageDrain(context, this);
         lostTail = new LostControlTail(control, context, nonces);
         restoreWatch = new RestoreWatch(environment.snapshots(), settings.applicationId());
@@ -294,6 +296,7 @@ final class ControlLoop extends Loop {
             longestWaitMs = Math.max(longestWaitMs, slot.getWaitMs());
             copies.add(slot.getReport());
         }
+        stallLog.logChanges(copies, getNowMs());
         speed.recordLoad(copies, longestWaitMs);
         context.transfers().getThrottle().startPeriod(overload.detectOverload(copies));
     }

@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
 final class ProgressWatch {
     static final long UPDATE_INTERVAL_MS = 200;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(ProgressWatch.class);
     private static final long MIN_STALL_MS = 1_000;
     private static final long LOOKUP_INTERVAL_MS = 2_000;
     private static final long UNKNOWN_LAG = -1;
@@ -57,13 +56,11 @@ final class ProgressWatch {
     private @Nullable InputProgress lastKnownProgress;
 
     private @Nullable CompletableFuture<Long> lookup;
-    private Stall.@Nullable Cause loggedCause;
     private long followedMs = Long.MIN_VALUE / 2;
     private Stall.@Nullable Cause lastCause;
     private long causeSinceMs;
     private long waitMs;
     private long nextLookupMs;
-    private long nextLogMs = Long.MIN_VALUE;
     private long pendingSinceMs = Long.MAX_VALUE;
 
     ProgressWatch(int partition, WorkerContext context) {
@@ -152,7 +149,6 @@ final class ProgressWatch {
         stall = bottleneck == null || waitMs < MIN_STALL_MS || hasOwnCause
                 ? found
                 : new Stall(bottleneck.getCause(), bottleneck.describeCause(), waitMs);
-        logChange(nowMs);
     }
 
     /** Returns whether {@code found} has had one cause for long. On a slow worker, a task's waits take turns. */
@@ -229,22 +225,5 @@ final class ProgressWatch {
                         ? "the task's thread has not finished its step"
                         : "the call for " + record + " has not returned",
                 0);
-    }
-
-    private void logChange(long nowMs) {
-        Stall current = stall;
-        if (current == null && loggedCause != null) {
-            LOGGER.info("Task {} is no longer stalled on this worker", partition);
-            loggedCause = null;
-        } else if (current != null && current.isSignificant() && current.cause() != loggedCause && nowMs >= nextLogMs) {
-            LOGGER.warn(
-                    "Task {} has not advanced for {} ms: {}: {}",
-                    partition,
-                    current.durationMs(),
-                    current.cause(),
-                    current.detail());
-            loggedCause = current.cause();
-            nextLogMs = nowMs + context.settings().progressTimeoutMs();
-        }
     }
 }
