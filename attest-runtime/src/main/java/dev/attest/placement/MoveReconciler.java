@@ -1,5 +1,7 @@
 package dev.attest.placement;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
@@ -198,9 +200,11 @@ final class MoveReconciler {
     private List<Placement> listChanges() {
         List<Placement> ownerChanges = new ArrayList<>();
         List<Placement> otherChanges = new ArrayList<>();
+        Set<WorkerView> owners = new HashSet<>();
+        assignments.stream().map(assignment -> assignment.owner).filter(Objects::nonNull).forEach(owners::add);
         for (Assignment assignment : assignments) {
             Placement current = assignment.task.getPlacement();
-            Placement next = assignment.toPlacement(listRevokedClaims(assignment, current));
+            Placement next = assignment.toPlacement(listRevokedClaims(assignment, current, owners));
             if (!Objects.equals(next.owner(), current.owner())) {
                 ownerChanges.add(next);
             } else if (assignment.task.control().isPlacementDerived()
@@ -214,8 +218,11 @@ final class MoveReconciler {
         return ownerChanges;
     }
 
-    /** A fence interrupts every task of the session, so it is only for a worker that cannot release its claim. */
-    private List<Long> listRevokedClaims(Assignment assignment, Placement current) {
+    /**
+     * A fence interrupts every task of the session, so it is only for a worker that cannot release its claim, or that would
+     * be slow to and is none of the {@code owners}.
+     */
+    private List<Long> listRevokedClaims(Assignment assignment, Placement current, Set<WorkerView> owners) {
         WorkerView owner = assignment.owner;
         if (owner == null) {
             return List.of();
@@ -235,7 +242,8 @@ final class MoveReconciler {
                                     && !Collections.disjoint(
                                             holder.reachability().unreachable(),
                                             owner.reachability().reachable()))
-                            || isOverdue
+                            || (holder.isDegraded() && !owners.contains(holder))
+|| isOverdue
                             || current.revokedClaims().contains(claim.offset()))) {
                 offsets.add(claim.offset());
             }
