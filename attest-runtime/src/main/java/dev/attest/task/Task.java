@@ -72,6 +72,7 @@ public final class Task {
     private final RoleTracker roles = new RoleTracker();
     private final TakeoverPreparation takeover = new TakeoverPreparation();
     private final LateClaims lateClaims;
+    private final AcquisitionTimeout acquisitionTimeout;
     private Phase phase;
     private @Nullable StoreException reportedFailure;
     private final HaltedTaskAudit haltedAudit;
@@ -97,6 +98,7 @@ public final class Task {
                 context.partitionMonitor(),
                 context.settings().logCheckIntervalMs(),
                 context.clock().getMonotonicMs());
+        acquisitionTimeout = new AcquisitionTimeout(context.settings().progressTimeoutMs());
         lateClaims = new LateClaims(context.ownership());
         failures = new FailedRecords(partition, context);
         reporter = new TaskReporter(
@@ -349,7 +351,7 @@ public final class Task {
                                         context.resultFormat(),
                                         TaskAudit.computeIntervalMs(context.settings())),
                                 host.createId(),
-                                context.settings().progressTimeoutMs()),
+                                acquisitionTimeout.startAttempt(host.getNowMs())),
                         new InputPrefetch(
                                 partition, context.program().getTopics().inputs(), host));
             }
@@ -401,6 +403,7 @@ public final class Task {
             reporter.markWaiting(host.getNowMs());
         }
         if (verifier.hasFailed()) {
+            acquisitionTimeout.recordFailure(host.getNowMs());
             nextClaimMs = host.getNowMs() + claimBackoff.recordFailure(host.getNowMs());
             return leavePhase(null, host);
         }

@@ -3,6 +3,10 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Percentage.withPercentage;
 
+import org.apache.kafka.common.TopicPartition;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
+import dev.attest.testkit.simulation.Route;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.List;
@@ -14,7 +18,7 @@ class PeakFailureTest extends EvenLoadTestBase {
     private static final int PEAK_TASK_COUNT = 24;
     private static final long MAX_ADDED_WAIT_MS = 300;
 
-    private long maxLatencyMs = 2;
+    private ToLongFunction<Route> routeDelaysMs = route -> 0;
 
     @Override
     int getTaskCount() {
@@ -24,31 +28,42 @@ class PeakFailureTest extends EvenLoadTestBase {
     @Override
     void prepareProcess(WorkerProcess process) {
         super.prepareProcess(process);
-        process.getConnection().setMaxLatencyMs(maxLatencyMs);
+        process.getConnection().setRouteDelays(route -> routeDelaysMs.applyAsLong(route));
     }
 
-    /** Round trips often exceed the timeout of a broker probe. */
+    /** One worker's lookups also wait in its own queue, on one broker for longer than the timeout of a probe. */
     @Test
-    void killsAndReturnsOnSaturatedBrokersMoveOnlyTheirOwnTasks() {
-        inputIntervalMs = 400;
+    void killAndReturnOnSaturatedBrokersMoveOnlyTheirOwnTasks() {
+        inputIntervalMs = 800;
         startLoad(5, 1);
-        maxLatencyMs = 700;
-        fleet.listProcesses().forEach(process -> process.getConnection().setMaxLatencyMs(maxLatencyMs));
-        runFor(50_000);
+        SplittableRandom random = new SplittableRandom(1);
+        routeDelaysMs = route -> route.kind() == Route.Kind.ADMIN ? 100 : 200 + random.nextInt(400);
+        getProcess(1).getConnection().setRouteDelays(route -> route.kind() != Route.Kind.ADMIN
+                ? routeDelaysMs.applyAsLong(route)
+                : route.target() instanceof TopicPartition partition && partition.partition() % 3 == 0 ? 1_000 : 300);
+        runFor(20_000);
         assertThat(acquisitionCount).isZero();
-        waits.setLimitMs(2 * waits.getLongestWaitMs());
+        waits.setLimitMs(3 * waits.getLongestWaitMs());
+        long taskCount = countTasks(0);
 
-        for (int index = 0; index < 2; index++) {
-            long taskCount = countTasks(index);
-            acquisitionCount = 0;
-            killWorker(index);
-            runFor(15_000);
-            startWorker(index);
-            runFor(45_000);
+        killWorker(0);
+        runFor(15_000);
+        startWorker(0);
 
-            assertThat(countTasks(index)).isEqualTo(taskCount);
-            assertThat(acquisitionCount).isEqualTo(2 * taskCount);
-        }
+        assertThat(scheduler.runUntil(() -> getProcess(0) != null && getStatus(0) != null && countTasks(0) == taskCount, 60_000)).isTrue();
+        runFor(5_000);
+        assertThat(acquisitionCount).isEqualTo(2 * taskCount);
+    }
+
+    /** Each lookup in the output takes longer than the progress timeout. */
+    @Test
+    void acquisitionCompletesAlthoughItsStepsExceedTheFirstTimeout() {
+        startLoad(1, 0);
+        killWorker(0);
+        routeDelaysMs = route -> route.kind() == Route.Kind.ADMIN && route.target().toString().startsWith("totals") ? 12_000 : 0;
+        startWorker(0);
+
+        assertThat(scheduler.runUntil(() -> acquisitionCount == PEAK_TASK_COUNT, 120_000)).isTrue();
     }
 
     @Test

@@ -70,7 +70,13 @@ class SlowWorkerTest extends EvenLoadTestBase {
 
         assertThat(getStatus(0).report().copies())
                 .extracting(CopyReport::stall)
-                .allMatch(stall -> stall != null && stall.cause() == Stall.Cause.SLOW_DISK);
+                .allMatch(stall -> stall == null || stall.cause() == Stall.Cause.SLOW_DISK);
+        // A task has no stall for a second after its turn.
+        for (int partition = 0; partition < TASK_COUNT; partition++) {
+            int index = partition;
+            assertThat(scheduler.runUntil(() -> hasStall(index, Stall.Cause.SLOW_DISK), 2_000))
+                    .isTrue();
+        }
         assertThat(findReadinessProblem(0))
                 .hasValueSatisfying(problem -> assertThat(problem).contains("20.0 ms"));
     }
@@ -203,6 +209,11 @@ class SlowWorkerTest extends EvenLoadTestBase {
         }
 
         assertThat(acquisitionCount).isLessThanOrEqualTo(5 * 2 * TASK_COUNT / 3);
+    }
+
+    private boolean hasStall(int partition, Stall.Cause cause) {
+        return fleet.listCopies(partition).stream()
+                .anyMatch(copy -> copy.stall() != null && copy.stall().cause() == cause);
     }
 
     private void setSpeed(int index, Speed speed) {

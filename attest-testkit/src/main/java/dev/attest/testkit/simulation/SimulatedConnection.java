@@ -1,5 +1,6 @@
 package dev.attest.testkit.simulation;
 
+import java.util.function.ToLongFunction;
 import dev.attest.log.LogException;
 import dev.attest.log.SilenceTimer;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ public final class SimulatedConnection {
     private final SilenceTimer silence;
     private final Queue<Runnable> pausedActions = new ArrayDeque<>();
     private Predicate<Route> isRouteDown = route -> false;
+    private ToLongFunction<Route> routeDelaysMs = route -> 0;
     private long maxLatencyMs = 2;
     private double lossProbability;
     private boolean isOutboundBlocked;
@@ -51,6 +53,11 @@ public final class SimulatedConnection {
     /** Sets the longest one-way delay of a message. */
     public void setMaxLatencyMs(long maxLatencyMs) {
         this.maxLatencyMs = maxLatencyMs;
+    }
+
+    /** Sets how long each request waits in the broker's queue. */
+    public void setRouteDelays(ToLongFunction<Route> routeDelaysMs) {
+        this.routeDelaysMs = routeDelaysMs;
     }
 
     /** Sets the probability that a request is lost, which is also that of its reply. */
@@ -156,7 +163,7 @@ public final class SimulatedConnection {
                 }
                 scheduleInClient(REQUEST_TIMEOUT_MS, this::sendRequest);
             } else {
-                scheduler.schedule(drawLatencyMs(), this::receiveRequest);
+                scheduler.schedule(drawLatencyMs() + routeDelaysMs.applyAsLong(route), this::receiveRequest);
             }
         }
 
