@@ -111,7 +111,8 @@ final class BrokerProbe {
         brokers.forEach((id, broker) -> {
             // Workers notice the failure and the return of a broker at different times. The two margins keep one worker
             // from calling it reachable while another calls it unreachable.
-            if (broker.unansweredSinceMs <= Math.min(nowMs - computeTimeoutMs(broker), answeredRequestMs - timeoutMs / 2)) {
+            if (broker.unansweredSinceMs
+                    <= Math.min(nowMs - computeTimeoutMs(broker), answeredRequestMs - timeoutMs / 2)) {
                 broker.unreachableMs = nowMs;
                 unreachable.add(id);
             } else if (isWitness
@@ -143,7 +144,9 @@ final class BrokerProbe {
                 .mapToLong(other -> other.roundTripMs)
                 .max()
                 .orElse(0);
-        return Math.max(timeoutMs, Math.min(ROUND_TRIP_FACTOR * roundTripMs, context.timing().allowanceMs()));
+        return Math.max(
+                timeoutMs,
+                Math.min(ROUND_TRIP_FACTOR * roundTripMs, context.timing().allowanceMs()));
     }
 
     /** A description is large, and an overload stalls all workers, so an owner asks for one only when a probe is late. */

@@ -68,7 +68,8 @@ final class ClusterViewBuilder {
                     leaders.getBrokers(partition)));
         }
         List<Member> live = membership.listLiveMembers();
-        long cutStartMs = nowMs - Math.max(membership.computeOverloadAllowanceMs(nowMs), membership.computeWaitAllowanceMs());
+        long cutStartMs =
+                nowMs - Math.max(membership.computeOverloadAllowanceMs(nowMs), membership.computeWaitAllowanceMs());
         List<WorkerView> workers = membership.getMembers().stream()
                 .filter(member -> !member.isDead() || named.contains(member))
                 .map(member -> createView(member, tasks, live.size(), cutStartMs, nowMs))

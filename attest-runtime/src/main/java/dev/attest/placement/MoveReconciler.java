@@ -1,7 +1,5 @@
 package dev.attest.placement;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.attest.control.ControlRecord.Claim;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.Logged;
@@ -12,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Takes the actual placement one step towards the target. Equal inputs give equal outputs, and it keeps no state, so any
@@ -201,7 +201,10 @@ final class MoveReconciler {
         List<Placement> ownerChanges = new ArrayList<>();
         List<Placement> otherChanges = new ArrayList<>();
         Set<WorkerView> owners = new HashSet<>();
-        assignments.stream().map(assignment -> assignment.owner).filter(Objects::nonNull).forEach(owners::add);
+        assignments.stream()
+                .map(assignment -> assignment.owner)
+                .filter(Objects::nonNull)
+                .forEach(owners::add);
         for (Assignment assignment : assignments) {
             Placement current = assignment.task.getPlacement();
             Placement next = assignment.toPlacement(listRevokedClaims(assignment, current, owners));
@@ -243,7 +246,7 @@ final class MoveReconciler {
                                             holder.reachability().unreachable(),
                                             owner.reachability().reachable()))
                             || (holder.isDegraded() && !owners.contains(holder))
-|| isOverdue
+                            || isOverdue
                             || current.revokedClaims().contains(claim.offset()))) {
                 offsets.add(claim.offset());
             }

@@ -137,7 +137,8 @@ final class OwnerSelector {
         // A leaving owner still runs the task. It does not wait for transfers of other tasks, which defer the warm-up.
         boolean awaitsWarmUp =
                 owner.status() == Status.LEAVING && best.isWarmUpPending(task) && !best.isReceivingFiles();
-        boolean lacksCapacity = owner.isDegraded() && owner.acceptsTasks() && (best.isLagging() || !best.isMuchFasterThan(owner));
+        boolean lacksCapacity =
+                owner.isDegraded() && owner.acceptsTasks() && (best.isLagging() || !best.isMuchFasterThan(owner));
         if ((best.isCaughtUp(task) && !awaitsWarmUp && !lacksCapacity)
                 || owner.hasPhase(task, PhaseName.HALTED)
                 || (!owner.hasCopy(task) && best.getOffset(task) >= owner.getOffset(task))) {

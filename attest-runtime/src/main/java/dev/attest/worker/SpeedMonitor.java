@@ -102,7 +102,8 @@ final class SpeedMonitor {
         updateBottleneck(nowMs);
         boolean isSuspect = waitMs >= SpeedReport.MIN_SUSPECT_WAIT_MS;
         boolean isUnconfirmed = slowResultCount > 0 && slowResultCount < MIN_SLOW_RESULT_COUNT;
-        needlessProbeCount = isSuspect && !isRequested && !isBottleneck && slowResultCount == 0 ? needlessProbeCount : 0;
+        needlessProbeCount =
+                isSuspect && !isRequested && !isBottleneck && slowResultCount == 0 ? needlessProbeCount : 0;
         long intervalMs = PROBE_INTERVAL_MS << Math.min(needlessProbeCount, MAX_DOUBLING_COUNT);
         boolean isDue = nowMs - measuredMs >= intervalMs || isUnconfirmed;
         if (measurement == null && isDue && (isSuspect || isBottleneck || isRequested)) {

@@ -1,10 +1,7 @@
 package dev.attest.bench.recovery;
 
-import dev.attest.bench.system.AttestSystem;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
-import java.util.Collections;
 import dev.attest.bench.system.Assignment;
+import dev.attest.bench.system.AttestSystem;
 import dev.attest.bench.testbed.Deployment;
 import dev.attest.bench.testbed.Host;
 import dev.attest.bench.testbed.Testbed;
@@ -15,11 +12,13 @@ import dev.attest.harness.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
@@ -69,7 +68,7 @@ final class FaultInjector {
 
     /** Returns the assignment once the job has settled again. {@code round} varies the victim. */
     Assignment injectFault(Fault fault, int round) {
-long startAcquisitionCount = job.countLogLines(ACQUISITION_MESSAGE);
+        long startAcquisitionCount = job.countLogLines(ACQUISITION_MESSAGE);
         long startWarningCount = job.countLogLines(WARNING_LEVEL);
         startMs = System.currentTimeMillis();
         faultMs = startMs;
@@ -241,10 +240,12 @@ long startAcquisitionCount = job.countLogLines(ACQUISITION_MESSAGE);
         String standby = Objects.requireNonNull(
                 assignment.standbys().get(findFirstTask(ownerIndex)), "the system reports no standbys");
         List<Integer> victimIndexes = IntStream.range(0, job.workerCount)
-                .filter(index -> index == ownerIndex || Deployment.getWorkerName(index).equals(standby))
+                .filter(index ->
+                        index == ownerIndex || Deployment.getWorkerName(index).equals(standby))
                 .boxed()
                 .toList();
-        List<String> victims = victimIndexes.stream().map(Deployment::getWorkerName).toList();
+        List<String> victims =
+                victimIndexes.stream().map(Deployment::getWorkerName).toList();
         victimIndexes.forEach(index -> deployment.getWorker(index).kill());
         job.waitUntilCaughtUp();
         reportStalls(partition -> !victims.contains(assignment.owners().get(partition))
@@ -282,7 +283,8 @@ long startAcquisitionCount = job.countLogLines(ACQUISITION_MESSAGE);
     private void scaleOutAndIn() {
         String name = Deployment.getWorkerName(job.workerCount);
         int scaledCount = job.workerCount + options.addedWorkerCount;
-        List<Integer> addedIndexes = IntStream.range(job.workerCount, scaledCount).boxed().toList();
+        List<Integer> addedIndexes =
+                IntStream.range(job.workerCount, scaledCount).boxed().toList();
         addedIndexes.forEach(job::startWorker);
         reportMoves("out: ", scaledCount, name, LoadedJob.REBUILD_TIMEOUT);
         startMs = System.currentTimeMillis();
@@ -296,7 +298,8 @@ long startAcquisitionCount = job.countLogLines(ACQUISITION_MESSAGE);
     private void reportMoves(String prefix, int workerCount, String worker, Duration timeout) {
         Assignment after = job.waitUntilSettled(workerCount, timeout);
         reportStalls(partition -> prefix
-                + (hasMoved(partition, after) || worker.equals(assignment.owners().get(partition))
+                + (hasMoved(partition, after)
+                                || worker.equals(assignment.owners().get(partition))
                         ? "stall of moved tasks, s"
                         : "stall of other tasks, s"));
         assignment = after;

@@ -87,7 +87,12 @@ final class LoadedJob implements AutoCloseable {
     /** Returns how many lines of the workers' logs contain {@code text}. */
     long countLogLines(String text) {
         return IntStream.range(0, workerCount)
-                .mapToLong(index -> deployment.getWorker(index).readLog().lines().filter(line -> line.contains(text)).count())
+                .mapToLong(index -> deployment
+                        .getWorker(index)
+                        .readLog()
+                        .lines()
+                        .filter(line -> line.contains(text))
+                        .count())
                 .sum();
     }
 
@@ -204,7 +209,10 @@ final class LoadedJob implements AutoCloseable {
                 return false;
             }
             deployment.waitForResults(check);
-            boolean isPrompt = System.currentTimeMillis() - checkMs <= PROMPT_MS + PROMPT_RESPONSE_COUNT * options.responseDelayMs + PROMPT_GROWTH * (checkMs - startMs);
+            boolean isPrompt = System.currentTimeMillis() - checkMs
+                    <= PROMPT_MS
+                            + PROMPT_RESPONSE_COUNT * options.responseDelayMs
+                            + PROMPT_GROWTH * (checkMs - startMs);
             promptCount = isPrompt ? promptCount + 1 : 0;
         }
         return true;

@@ -82,7 +82,8 @@ public final class RecoveryCommand implements Callable<Integer> {
                     + "; expected 3, or 1 without kill-broker, stop-broker and cut-off-one-broker");
         }
         int workerCount = faults.stream()
-                .mapToInt(fault -> fault.layout.getWorkerCount(options) + (fault == Fault.SCALE ? options.addedWorkerCount : 0))
+                .mapToInt(fault ->
+                        fault.layout.getWorkerCount(options) + (fault == Fault.SCALE ? options.addedWorkerCount : 0))
                 .max()
                 .orElseThrow();
         options.checkValues();
@@ -144,8 +145,8 @@ public final class RecoveryCommand implements Callable<Integer> {
                     deployment.fillState(check, layout.getWorkerCount(options), layout.standbyCount);
                 }
                 try (LoadedJob job =
-                        new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), options, budget);
- Disturbances disturbances = new Disturbances(testbed.getCluster())) {
+                                new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), options, budget);
+                        Disturbances disturbances = new Disturbances(testbed.getCluster())) {
                     if (options.busyPercent > 0) {
                         disturbances.startBusyLoops(testbed.getWorkerCores(), options.busyPercent);
                     }

@@ -119,8 +119,8 @@ final class RecoveryOptions {
 
     private static void checkRange(String option, int value, int min, int max) {
         if (value < min || value > max) {
-            throw new IllegalArgumentException(
-                    option + " is " + value + "; expected " + min + (max == Integer.MAX_VALUE ? " or more" : " to " + max));
+            throw new IllegalArgumentException(option + " is " + value + "; expected " + min
+                    + (max == Integer.MAX_VALUE ? " or more" : " to " + max));
         }
     }
 }

@@ -1,12 +1,9 @@
 package dev.attest.bench.recovery;
 
 import dev.attest.bench.testbed.Host;
-import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
 

@@ -63,7 +63,9 @@ final class AttestStatusReader implements AssignmentReader {
             }
             JsonNode standbys = task.path("standbys");
             if (!standbys.isEmpty()) {
-                firstStandbys.put(task.path("partition").asInt(), standbys.get(0).path("worker").asText());
+                firstStandbys.put(
+                        task.path("partition").asInt(),
+                        standbys.get(0).path("worker").asText());
             }
             isRestoring |= standbys.size() != 1
                     || !standbys.get(0).path("phase").asText().equals("STANDBY")

@@ -46,7 +46,10 @@ class UnreachableBrokerIT {
                     brokers.cluster().getAdmin(),
                     Map.of(job.getInputTopic(), INPUT_BROKER, "cut-changelog", CHANGELOG_BROKER));
             ChildProcess second = job.startWorker();
-            job.startLoad(load -> load.setRate(500));
+            // A new leader accepts any first sequence number, and Kafka's producer then repeats an overtaken batch for
+            // ever.
+            job.startLoad(
+                    load -> load.setRate(500).addClientProperties(Map.of("max.in.flight.requests.per.connection", 1)));
 
             for (int brokerId : List.of(INPUT_BROKER, CHANGELOG_BROKER)) {
                 waitForFirstPlacement(job);

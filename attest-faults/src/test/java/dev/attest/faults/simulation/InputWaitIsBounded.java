@@ -1,8 +1,8 @@
 package dev.attest.faults.simulation;
 
-import java.util.Arrays;
 import dev.attest.faults.simulation.history.History;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 

@@ -3,14 +3,14 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Percentage.withPercentage;
 
-import org.apache.kafka.common.TopicPartition;
-import java.util.SplittableRandom;
-import java.util.function.ToLongFunction;
-import dev.attest.testkit.simulation.Route;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.Route;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Failures and moves while the brokers or the workers have little capacity to spare. */
@@ -38,9 +38,13 @@ class PeakFailureTest extends EvenLoadTestBase {
         startLoad(5, 1);
         SplittableRandom random = new SplittableRandom(1);
         routeDelaysMs = route -> route.kind() == Route.Kind.ADMIN ? 100 : 200 + random.nextInt(400);
-        getProcess(1).getConnection().setRouteDelays(route -> route.kind() != Route.Kind.ADMIN
-                ? routeDelaysMs.applyAsLong(route)
-                : route.target() instanceof TopicPartition partition && partition.partition() % 3 == 0 ? 1_000 : 300);
+        getProcess(1)
+                .getConnection()
+                .setRouteDelays(route -> route.kind() != Route.Kind.ADMIN
+                        ? routeDelaysMs.applyAsLong(route)
+                        : route.target() instanceof TopicPartition partition && partition.partition() % 3 == 0
+                                ? 1_000
+                                : 300);
         runFor(20_000);
         assertThat(acquisitionCount).isZero();
         waits.setLimitMs(3 * waits.getLongestWaitMs());
@@ -50,7 +54,9 @@ class PeakFailureTest extends EvenLoadTestBase {
         runFor(15_000);
         startWorker(0);
 
-        assertThat(scheduler.runUntil(() -> getProcess(0) != null && getStatus(0) != null && countTasks(0) == taskCount, 60_000)).isTrue();
+        assertThat(scheduler.runUntil(
+                        () -> getProcess(0) != null && getStatus(0) != null && countTasks(0) == taskCount, 60_000))
+                .isTrue();
         runFor(5_000);
         assertThat(acquisitionCount).isEqualTo(2 * taskCount);
     }
@@ -60,10 +66,12 @@ class PeakFailureTest extends EvenLoadTestBase {
     void acquisitionCompletesAlthoughItsStepsExceedTheFirstTimeout() {
         startLoad(1, 0);
         killWorker(0);
-        routeDelaysMs = route -> route.kind() == Route.Kind.ADMIN && route.target().toString().startsWith("totals") ? 12_000 : 0;
+        routeDelaysMs = route ->
+                route.kind() == Route.Kind.ADMIN && route.target().toString().startsWith("totals") ? 12_000 : 0;
         startWorker(0);
 
-        assertThat(scheduler.runUntil(() -> acquisitionCount == PEAK_TASK_COUNT, 120_000)).isTrue();
+        assertThat(scheduler.runUntil(() -> acquisitionCount == PEAK_TASK_COUNT, 120_000))
+                .isTrue();
     }
 
     @Test
@@ -122,7 +130,8 @@ class PeakFailureTest extends EvenLoadTestBase {
         runFor(15_000);
 
         assertThat(fleet.countCopies(partition, PhaseName.RUNNING)).isOne();
-        assertThat(others).allSatisfy(task -> assertThat(waits.getLongestWaitMs(task)).isLessThanOrEqualTo(limitMs));
+        assertThat(others)
+                .allSatisfy(task -> assertThat(waits.getLongestWaitMs(task)).isLessThanOrEqualTo(limitMs));
     }
 
     private void limitAddedWait() {

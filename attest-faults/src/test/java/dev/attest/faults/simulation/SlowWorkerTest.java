@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.config.AttestConfig;
 import dev.attest.faults.simulation.history.Event;
-import dev.attest.faults.simulation.history.History;
-import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.metrics.WorkerHealth;
 import dev.attest.runtime.Speed;
 import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
-import dev.attest.task.PhaseName;
-import dev.attest.worker.WorkerStatus;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;

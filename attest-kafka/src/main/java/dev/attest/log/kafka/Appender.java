@@ -1,6 +1,5 @@
 package dev.attest.log.kafka;
 
-import java.util.function.Predicate;
 import dev.attest.log.AppendResult;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.kafka.protocol.BrokerConnections;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;

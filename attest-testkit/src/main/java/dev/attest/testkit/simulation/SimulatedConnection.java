@@ -1,6 +1,5 @@
 package dev.attest.testkit.simulation;
 
-import java.util.function.ToLongFunction;
 import dev.attest.log.LogException;
 import dev.attest.log.SilenceTimer;
 import java.util.ArrayDeque;
@@ -8,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

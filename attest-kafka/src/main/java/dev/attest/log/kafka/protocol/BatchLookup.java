@@ -1,6 +1,5 @@
 package dev.attest.log.kafka.protocol;
 
-import java.util.function.Predicate;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
 import dev.attest.log.kafka.fetch.BatchDecoder;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;

@@ -250,7 +250,9 @@ public final class RequestLoop implements ThreadSupervisor.Job {
      */
     private void restartTimeouts(Node connection, ClientResponse response) {
         for (Call<?, ?> call : calls) {
-            if (!call.isInFlight && call.failureCount == 0 && call.connection.idString().equals(connection.idString())) {
+            if (!call.isInFlight
+                    && call.failureCount == 0
+                    && call.connection.idString().equals(connection.idString())) {
                 long timeoutMs = Math.max(call.policy.timeoutMs(), 2 * response.requestLatencyMs());
                 call.deadlineMs = Math.max(call.deadlineMs, response.receivedTimeMs() + timeoutMs);
             }

@@ -1,8 +1,8 @@
 package dev.attest.log.kafka.protocol;
 
-import java.util.function.Predicate;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 

@@ -1,0 +1,31 @@
+# Failovers on saturated brokers
+
+**Problem.** With 2,048 partitions on ten workers, six brokers on 14 cores needed 274 ms for an append. A kill then stalled some tasks for 51 s (worst 63 s), while the median wait stayed at 2 to 9 s. Three kills and returns need 1,230 acquisitions after the first 2,048; the run had 2,960, and over 20,000 warnings. 0.2.0 had stalled for 5 to 11 s.
+
+## Causes
+
+Found by reading the request path, in the simulation with long round trips, and in the logs of 1,024 partitions on three brokers that shared two cores.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A connection has one request in flight, and a leader confirmation took one request for every 128 partitions of a topic. So one turn of the queue was 16 or more round trips longer than the rest | 1,169 failures to "find the end" of an output in a start of 1,024 tasks | Checks that have waited for 20 ms share a request with all others within 1,024 partitions |
+| The follower's check had 2 s, including its time in that queue. Its retry went to the end | The same | A response restarts the timeouts of the calls behind it |
+| A batch ended at the first repeated partition | Reading | A filter skips the repetition |
+| A call that found its connection busy for 200 ms dropped its coordinator, and lost its turn during the new lookup | Reading | The old coordinator stays in use meanwhile |
+| A step of an acquisition had 10 s. The next attempt began with a tombstone, a claim and a barrier, and met the same step | 1,888 repeated claims in that start | Twice the failed attempt's duration |
+| A broker probe had 600 ms, also in the worker's own queue. A standby with a shorter queue "reached" the broker, so a task moved, and the fence ended the session of all the others | In the simulation, a return needed 16 acquisitions for 5 tasks | The timeout follows the other brokers' round trips, and a cut or stall must outlast twice the median wait |
+| Each task logged each cause | 19 of 20 warnings | One warning for each cause |
+
+## Options not taken
+
+| Option | Why not |
+| --- | --- |
+| Pages of 1,024 partitions always | A query confirms a leader too. Two concurrent ones would describe hundreds of partitions, at about 45 bytes each |
+| `ListOffsets` with a debugging replica ID, which takes any set of partitions | It would change the proof in [deposed-leaders.md](deposed-leaders.md), and the leader's answer would still need pages |
+| Several connections for lookups | A connection can have reached another broker under the same name, and the checks for that are per connection |
+| A broker's own round trips in its probe's timeout | A slow path to one broker would no longer move a task |
+
+## Wrong guesses
+
+- That random round trips of up to 700 ms would make a good test. They showed the false cut for one seed in four. `PeakFailureTest` gives one worker a longer queue instead, and fails at once without the change.
+- That a small copy of the shape would do for figures. On four shared cores a commit took 3 to 8 s, which says nothing about the real one.
