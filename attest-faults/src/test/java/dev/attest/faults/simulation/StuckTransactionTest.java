@@ -36,7 +36,8 @@ class StuckTransactionTest extends LoadedFleetTestBase {
 
     @Test
     void stallNamesTheRemedyIfNoPartitionHasTheLaterTransactionAnyMore() {
-        startWorkers(1, 0, 1, 10_000);
+        // A longer run would rotate the session, whose former IDs need no fence.
+        startWorkers(1, 0, 1, 4_000);
         producer.stop();
         runFor(2_000);
         SimulatedTransactionLog transactionLog = environment.cluster().getTransactionLog();
@@ -49,7 +50,8 @@ class StuckTransactionTest extends LoadedFleetTestBase {
         CompletableFuture<?> decision = transactionLog.withholdMarkers(partition -> false);
         assertThat(scheduler.runUntil(decision::isDone, 1_000)).isTrue();
         long decisionEnd = transactionLog.getEndOffset();
-        runFor(2_000);
+        // The commit's markers arrive in this time, but not those of its producer's next transaction.
+        runFor(20);
         long changelogEnd = changelog.getOffsets().end();
         long outputEnd = output.getOffsets().end();
         StateDisk disk = machine.getDisk().copy(1);
@@ -63,6 +65,7 @@ class StuckTransactionTest extends LoadedFleetTestBase {
 
         changelog.truncateTo(changelogEnd);
         output.truncateTo(outputEnd);
+        assertThat(transactionLog.needsElection()).isTrue();
         environment.cluster().getOffsetLog().expireOffsets();
         machine.replaceDisk(disk);
         machine.setEnabled(true);
