@@ -68,6 +68,7 @@ class CompactedRowTest {
 
     private final Deployment deployment = new Deployment(1, "input", "rows", "output");
     private long timeMs;
+    private int rowPartition;
 
     CompactedRowTest() {
         deployment.cluster.createTopics(
@@ -245,6 +246,58 @@ class CompactedRowTest {
         assertThat(readResults()).hasSize(1);
     }
 
+    /** Growth itself halts the job that requires determinism. */
+    @ParameterizedTest
+    @EnumSource(names = "ORDERED_STAGE", mode = EnumSource.Mode.EXCLUDE)
+    void gapInAnAddedPartitionHalts(Job job) {
+        Application application = stopAfterFirstJoin(job);
+        IntStream.range(0, Deployment.TASK_COUNT).forEach(index -> deployment.cluster.addPartition(ROWS.name()));
+        rowPartition = Deployment.TASK_COUNT;
+        String movedKey = KEYS.stream()
+                .filter(key -> Partitioner.MURMUR2.selectPartition(key.getBytes(UTF_8), 2 * Deployment.TASK_COUNT) > 0)
+                .findFirst()
+                .orElseThrow();
+        send(ROWS, movedKey, "2");
+        send(INPUT, movedKey, "");
+        send(ROWS, movedKey, "3");
+        send(ROWS, movedKey, "4");
+        compactRows();
+
+        deployment.deploy(application, 0);
+
+        assertThat(readResults()).containsExactly("1");
+        assertThat(readHalt()).contains("rows-" + rowPartition);
+    }
+
+    /** The record waits for the table's end, and the row that it needs is replaced meanwhile. */
+    @Test
+    void recordWaitsForTheRangeOfAPriorityTable() {
+        Application application = createBuilder()
+                .addInput(ROWS, InputMode.PRIORITY, Processors.materialize(TABLE))
+                .addInput(INPUT, CompactedRowTest::joinRows)
+                .build();
+        send(ROWS, EUR, "1");
+        deployment.deploy(application, 0);
+        stopRowFetches();
+        deployment.scheduler.runFor(1_000);
+        send(ROWS, "filler", "");
+        deployment.scheduler.runFor(1_000);
+        send(ROWS, EUR, "2");
+        send(INPUT, EUR, "");
+        deployment.scheduler.runFor(2_000);
+
+        for (int index = 0; index < 4_000; index++) {
+            send(ROWS, "filler-" + index, "");
+        }
+        send(ROWS, EUR, "3");
+        send(ROWS, USD, "1");
+        compactRows();
+        deployment.getWorker(0).getLog().getConnection().setRoutesDown(route -> false);
+        deployment.settle();
+
+        assertThat(readResults()).containsExactly("3");
+    }
+
     /** The record with the higher offset has the earlier time, so compaction keeps the wrong one for good. */
     @Test
     void gapInAnOrderedStageThatIsATableHalts() {
@@ -260,9 +313,7 @@ class CompactedRowTest {
         send(INPUT, EUR, "1");
         send(INPUT, EUR, "");
         deployment.deploy(application, 0);
-        var connection = deployment.getWorker(0).getLog().getConnection();
-        connection.setRoutesDown(
-                route -> route.kind() == Route.Kind.FETCH && new TopicPartition("rows", 0).equals(route.target()));
+        stopRowFetches();
         deployment.cluster.append(new ProducerRecord<>("input", 1, timeMs + 200, new byte[1], "older".getBytes(UTF_8)));
         deployment.settle();
         timeMs += 1_000;
@@ -375,11 +426,20 @@ class CompactedRowTest {
     private ProducerRecord<byte[], byte[]> createRecord(Topic<String, String> topic, String key, String value) {
         timeMs += 10;
         return new ProducerRecord<>(
-                topic.name(), 0, timeMs, key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
+                topic.name(),
+                topic.equals(ROWS) ? rowPartition : 0,
+                timeMs,
+                key.getBytes(UTF_8),
+                value == null ? null : value.getBytes(UTF_8));
+    }
+
+    private void stopRowFetches() {
+        Route fetch = new Route(Route.Kind.FETCH, new TopicPartition("rows", 0));
+        deployment.getWorker(0).getLog().getConnection().setRoutesDown(fetch::equals);
     }
 
     private void compactRows() {
-        SimulatedPartition rows = deployment.cluster.getPartition(new TopicPartition("rows", 0));
+        SimulatedPartition rows = deployment.cluster.getPartition(new TopicPartition("rows", rowPartition));
         rows.compact(rows.getOffsets().end(), Long.MAX_VALUE);
     }
 

@@ -94,7 +94,7 @@ final class GapCheck {
             currentSinceMs.clear();
             lastOffsets = null;
         } else if (source != null) {
-            gaps.recordOrderedRow(queue.getFirstOffset(), source.getMaxTimestampMs(), getCallTimeMs());
+            gaps.recordOrderedRow(queue.getFirstOffset(), getPartitionTimeMs(source), getCallTimeMs());
         }
     }
 
@@ -124,7 +124,7 @@ final class GapCheck {
         long position = queue.getPosition().offset();
         if (!gaps.hasRange()
                 || position < gaps.getStartOffset()
-                || (source != null && getCallTimeMs() < gaps.getStartTimeMs(source.getMaxTimestampMs()))) {
+                || (source != null && getCallTimeMs() < gaps.getStartTimeMs(getPartitionTimeMs(source)))) {
             return false;
         }
         boolean isUnprocessed = position < gaps.getEndOffset();
@@ -150,6 +150,11 @@ final class GapCheck {
                 || !gaps.isLookaheadComplete()
                 || gaps.findLookahead() != null
                 || lastOffsets.getOrDefault(ByteBuffer.wrap(key), -1L) >= position;
+    }
+
+    /** The time of a source with several partitions says nothing about the records that one of them has lost. */
+    private static long getPartitionTimeMs(SourceCaller tableSource) {
+        return tableSource.listRunners().size() == 1 ? tableSource.getMaxTimestampMs() : 0;
     }
 
     private long getCallTimeMs() {

@@ -64,12 +64,19 @@ final class GapChecks implements AccessScope.StoreListener {
     public void onStoreUse(@Nullable String factoryNode, String storeNode) {
         for (int index = 0; index < customChecks.size(); index++) {
             GapCheck check = customChecks.get(index);
-            if (factoryNode == null ? isCalling(check) : factoryNode.equals(check.getNode())) {
+            if (factoryNode == null ? isTopicCalling(check) : factoryNode.equals(check.getNode())) {
                 check.getGaps().addStore(storeNode);
             } else if (check.getGaps().mayWriteStore(storeNode)) {
                 checkRead(check, null);
             }
         }
+    }
+
+    /** Like {@link #isCalling}, for any partition of the table. */
+    private boolean isTopicCalling(GapCheck check) {
+        return scope.getTransaction().isOpen()
+                && caller != null
+                && caller.getTopic().equals(check.getInput().getTopic());
     }
 
     private boolean isCalling(GapCheck check) {

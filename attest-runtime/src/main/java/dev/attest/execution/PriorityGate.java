@@ -34,6 +34,11 @@ final class PriorityGate {
         // Batches without records move the position but cause no further step.
         if (!isMerged) {
             priorityInput.getQueue().fill();
+            if (priorityInput.getBinding().isTable()) {
+                // The record that has replaced a compacted one can follow that end.
+                end = Math.max(
+                        end, priorityInput.getQueue().getFreshness().getGaps().getEndOffset());
+            }
         }
         return Math.max(0, priorityInput.getQueue().getPosition().offset()) >= end;
     }

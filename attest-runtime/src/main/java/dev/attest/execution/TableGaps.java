@@ -51,7 +51,7 @@ final class TableGaps {
         attributePrefix = TableFreshness.ATTRIBUTE_PREFIX + topic;
         this.valuePrefix = valuePrefix;
         if (!progress.positions().containsKey(topic)) {
-            ignoredEndOffset = UNKNOWN;
+            ignoredEndOffset = AddedPartitions.startsAtZero(progress, topic) ? 0 : UNKNOWN;
             return;
         }
 
