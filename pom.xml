@@ -20,6 +20,7 @@
     <module>attest-kafka</module>
     <module>attest-runtime</module>
     <module>attest-testkit</module>
+    <module>attest-dsl</module>
     <module>attest-payments</module>
     <module>attest-recovery</module>
     <module>attest-examples</module>
@@ -69,6 +70,11 @@
       <dependency>
         <groupId>dev.attest</groupId>
         <artifactId>attest-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.attest</groupId>
+        <artifactId>attest-dsl</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

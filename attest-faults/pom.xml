@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
+      <artifactId>attest-dsl</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.attest</groupId>
       <artifactId>attest-recovery</artifactId>
     </dependency>
     <dependency>
@@ -34,6 +38,12 @@
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
+      <artifactId>attest-examples</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.attest</groupId>
       <artifactId>attest-s3</artifactId>
       <scope>test</scope>
     </dependency>
@@ -46,6 +56,12 @@
       <groupId>dev.attest</groupId>
       <artifactId>attest-bench</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-streams-test-utils</artifactId>
+      <version>${kafka.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -32,6 +32,9 @@ public interface TaskContext {
      */
     void raiseWriteTimeToBrokerClock();
 
+    /** Counts a record that the current call refuses as late, as a closed window of {@link WindowStore} does. */
+    void countLateRecord();
+
     /** Returns the check that {@link ApplicationBuilder#checkPartitioning} has declared. */
     PartitionCheck getPartitionCheck();
 

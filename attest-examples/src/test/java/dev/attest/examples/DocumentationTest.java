@@ -16,7 +16,7 @@ class DocumentationTest {
     private static final Pattern SNIPPET = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
 
     @ParameterizedTest
-    @ValueSource(strings = {"tutorial.md", "concepts.md", "migration.md"})
+    @ValueSource(strings = {"tutorial.md", "concepts.md", "dsl.md", "migration.md"})
     void snippetsAreExcerptsOfTheExamples(String page) throws IOException {
         StringBuilder source = new StringBuilder();
         try (Stream<Path> files = Files.walk(Path.of("src"))) {

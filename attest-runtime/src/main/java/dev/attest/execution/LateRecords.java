@@ -46,14 +46,18 @@ final class LateRecords extends RecordTransaction.Participant implements TypedWi
         }
     }
 
-    @Override
-    @SuppressWarnings("unchecked") // addFactory() has received the factory with the same windows.
-    public <K> void onLateUpdate(WindowSpec<K, ?> windows, K key, long timestampMs, List<Window> closedWindows) {
+    void countRecord() {
         transaction.getAccess().checkAccess();
         if (pendingCount == 0) {
             transaction.enlist(this);
         }
         pendingCount++;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // addFactory() has received the factory with the same windows.
+    public <K> void onLateUpdate(WindowSpec<K, ?> windows, K key, long timestampMs, List<Window> closedWindows) {
+        countRecord();
         var handler = (LateRecordHandler<K>) handlers.get(windows.name());
         if (handler == null) {
             return;

@@ -114,6 +114,11 @@ final class TaskScope implements TaskContext {
     }
 
     @Override
+    public void countLateRecord() {
+        getLateRecords().countRecord();
+    }
+
+    @Override
     public void raiseWriteTimeToBrokerClock() {
         getAccess().checkAccess();
         if (currentInput == null) {

@@ -14,9 +14,24 @@ public record CallTime(long ms, long round, long pass) implements Comparable<Cal
 
     /** Returns the time in the header of a record of an ordered stage. */
     public static CallTime readHeader(ConsumerRecord<byte[], byte[]> record) {
+        return readTime(openHeader(record));
+    }
+
+    /** Returns the task that has sent {@code record} to an ordered stage. */
+    public static int readSendingTask(ConsumerRecord<byte[], byte[]> record) {
+        ByteReader header = openHeader(record);
+        var unused = readTime(header);
+        return (int) header.readVarLong();
+    }
+
+    private static ByteReader openHeader(ConsumerRecord<byte[], byte[]> record) {
         ByteReader header =
                 new ByteReader(record.headers().lastHeader("attest.source").value());
         header.skip(1);
+        return header;
+    }
+
+    private static CallTime readTime(ByteReader header) {
         return new CallTime(header.readVarLong(), header.readSignedVarLong(), header.readVarLong());
     }
 

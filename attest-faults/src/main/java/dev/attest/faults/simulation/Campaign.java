@@ -54,6 +54,9 @@ public final class Campaign implements Callable<Integer> {
             description = "Run random event-time jobs, and compare them with their sequential specification.")
     private boolean runsRandomJobs;
 
+    @Option(names = "--dsl", description = "Run random jobs of the DSL, and compare them with their sequential model.")
+    private boolean runsPipelines;
+
     @Option(
             names = "--snapshots",
             description =
@@ -138,6 +141,9 @@ public final class Campaign implements Callable<Integer> {
         }
         if (keepsSnapshots) {
             return new SnapshotSimulation(currentSeed, trace).run();
+        }
+        if (runsPipelines) {
+            return new PipelineSimulation(currentSeed, trace).run();
         }
         return runsRandomJobs
                 ? new RandomJobSimulation(currentSeed, trace).run()

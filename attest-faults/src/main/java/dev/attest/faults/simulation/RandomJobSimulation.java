@@ -12,7 +12,6 @@ import dev.attest.faults.simulation.workload.RandomJobWorkload;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.RecordCounts;
 import dev.attest.program.StageOffsets;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.TaskHaltedException;
@@ -24,7 +23,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link RandomJob} of a seed under that seed's faults, and then in the test driver. Both must match the oracle. */
@@ -48,7 +46,10 @@ final class RandomJobSimulation {
         job = JobGenerator.generateJob(~seed, Scheduler.START_EPOCH_MS);
         oracle = new JobOracle(job, () -> getScheduler().getEpochMs());
         simulation = new Simulation(
-                seed, this::drawScenario, (random, scenario) -> new RandomJobWorkload(job, oracle), trace);
+                seed,
+                random -> Scenario.drawAtLatestLevel(random, job.getSettings().taskCount()),
+                (random, scenario) -> new RandomJobWorkload(job, oracle),
+                trace);
         environment = simulation.getEnvironment();
         environment.recorder().addInvariant(this::observeEvent);
         if (trace != null) {
@@ -81,15 +82,6 @@ final class RandomJobSimulation {
         coverage.add("job results of late records", oracle.getLateRecordCount());
         job.listFeatures().forEach(feature -> coverage.add("job with " + feature, 1));
         return coverage;
-    }
-
-    private Scenario drawScenario(Scheduler random) {
-        int taskCount = job.getSettings().taskCount();
-        return Stream.generate(() -> Scenario.draw(random, null, taskCount))
-                .filter(drawn ->
-                        drawn.taskCount() == taskCount && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
-                .findFirst()
-                .orElseThrow();
     }
 
     private void observeEvent(Event event) {

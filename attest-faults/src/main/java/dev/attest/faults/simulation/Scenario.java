@@ -46,6 +46,15 @@ record Scenario(
         return draw(scheduler, null, minTaskCount);
     }
 
+    /** Draws a scenario without damage that has exactly {@code taskCount} tasks, and no upgrade. */
+    static Scenario drawAtLatestLevel(Scheduler scheduler, int taskCount) {
+        return Stream.generate(() -> draw(scheduler, null, taskCount))
+                .filter(drawn ->
+                        drawn.taskCount() == taskCount && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** A run with damage is short and small, so that a campaign covers many combinations. */
     static Scenario draw(Scheduler scheduler, @Nullable DamageProfile damage, int minTaskCount) {
         boolean isCheckpointed = damage != null && damage.isCheckpointed();

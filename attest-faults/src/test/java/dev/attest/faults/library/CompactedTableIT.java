@@ -58,8 +58,7 @@ class CompactedTableIT {
                     Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0.001"));
             cluster.createTopic(PAYMENTS.name(), 1);
             cluster.createTopic(JOINED.name(), 1);
-            settings =
-                    Map.of("bootstrap.servers", cluster.getBootstrapServers(), "isolation.level", "read_committed");
+            settings = Map.of("bootstrap.servers", cluster.getBootstrapServers(), "isolation.level", "read_committed");
 
             send("rates EUR 0", "payments EUR", "rates EUR 1", "rates USD dollar", "payments EUR");
             waitForValues(RATES, rates -> !rates.contains("0"));

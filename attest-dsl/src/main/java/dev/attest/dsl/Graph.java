@@ -1,0 +1,207 @@
+package dev.attest.dsl;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioning;
+import dev.attest.api.Resource;
+import dev.attest.api.StoreSpec;
+import dev.attest.api.Topic;
+import dev.attest.api.WindowedSetSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of one {@link StreamsBuilder}, and their translation to the processor API. */
+final class Graph {
+    /** Of calls with equal times, those of a lower kind run first. */
+    enum CallerKind {
+        TABLE,
+        SOURCE,
+        STAGE,
+        HANDLER
+    }
+
+    /**
+     * A step that begins a call.
+     *
+     * @param input its topic, or null for a handler
+     * @param declaration adds it to an application
+     */
+    record Caller(
+            CallerKind kind, Step<?, ?> step, @Nullable Topic<?, ?> input, Consumer<ApplicationBuilder> declaration) {
+        /** Returns the steps that run in its calls. */
+        Set<Step<?, ?>> listSteps() {
+            Set<Step<?, ?>> steps = new LinkedHashSet<>();
+            collectSteps(step, steps);
+            return steps;
+        }
+
+        private static void collectSteps(Step<?, ?> step, Set<Step<?, ?>> steps) {
+            if (steps.add(step)) {
+                step.listSuccessors().forEach(successor -> collectSteps(successor, steps));
+            }
+        }
+
+        List<Resource> listResources() {
+            return listSteps().stream()
+                    .flatMap(each -> each.getResources().stream())
+                    .distinct()
+                    .toList();
+        }
+    }
+
+    private record Output(Topic<?, ?> topic, Partitioning partitioning) {}
+
+    private final List<Caller> callers = new ArrayList<>();
+    private final Set<String> stepNames = new HashSet<>();
+    private final Map<String, StoreSpec> stores = new LinkedHashMap<>();
+    private final Map<String, Output> outputs = new LinkedHashMap<>();
+    private final Map<String, Integer> countsByOperation = new HashMap<>();
+
+    /** Whether a result depends on the order of two inputs, although the job may have no store that depends on time. */
+    private boolean needsOrder;
+
+    static IllegalArgumentException createError(String label, String reason) {
+        return new IllegalArgumentException("step " + label + " " + reason);
+    }
+
+    /** Returns {@code part} of the current record, or makes that record bad in the name of the step {@code label}. */
+    static <T> T requirePart(@Nullable T part, String partName, String label) {
+        if (part == null) {
+            throw new IllegalArgumentException("the record's " + partName + " is null in step " + label);
+        }
+        return part;
+    }
+
+    /** Returns the result of {@code definition}, whose refusal then names the step. */
+    static <T> T define(String label, Supplier<T> definition) {
+        try {
+            return definition.get();
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("step " + label + " is invalid: " + e.getMessage(), e);
+        }
+    }
+
+    /** Topics with equal results are the same in Kafka, whatever their Serdes are. */
+    static String identifyTopic(Topic<?, ?> topic) {
+        return topic.resolveName("<application.id>");
+    }
+
+    /** Returns the label of a step without state, such as {@code filter#2}. */
+    String createLabel(String operation) {
+        return operation + "#" + countsByOperation.merge(operation, 1, Integer::sum);
+    }
+
+    /** Reserves {@code name}, and returns the label of its step. */
+    String createLabel(String operation, String name) {
+        String label = operation + "(" + name + ")";
+        if (!stepNames.add(name)) {
+            throw createError(label, "has the name of another step");
+        }
+        return label;
+    }
+
+    void addCaller(
+            CallerKind kind, Step<?, ?> step, @Nullable Topic<?, ?> input, Consumer<ApplicationBuilder> declaration) {
+        if (input != null && findReader(input) != null) {
+            throw createError(
+                    step.getLabel(),
+                    "reads a topic that another step reads. Read it once, and use that stream or table several times");
+        }
+        callers.add(new Caller(kind, step, input, declaration));
+    }
+
+    private @Nullable Caller findReader(Topic<?, ?> topic) {
+        return callers.stream()
+                .filter(caller ->
+                        caller.input() != null && identifyTopic(caller.input()).equals(identifyTopic(topic)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Defines a store of the step {@code label}. Timers and windows also need a handler. */
+    <S extends StoreSpec> S addStore(String label, Supplier<S> definition) {
+        S store = define(label, definition);
+        StoreSpec existing = stores.putIfAbsent(store.name(), store);
+        if (existing != null && !existing.equals(store)) {
+            throw createError(label, "defines store " + store.name() + ", which another step defines differently");
+        }
+        return store;
+    }
+
+    void addOutput(String label, Topic<?, ?> topic, Partitioning partitioning) {
+        Output existing = outputs.putIfAbsent(identifyTopic(topic), new Output(topic, partitioning));
+        if (existing != null && existing.partitioning() != partitioning) {
+            throw createError(
+                    label,
+                    "partitions its topic by " + partitioning + ", and another step by " + existing.partitioning());
+        }
+    }
+
+    void requireOrder() {
+        needsOrder = true;
+    }
+
+    ApplicationBuilder compile() {
+        List<Caller> sorted = sortCallers();
+        for (Caller caller : sorted) {
+            for (Step<?, ?> step : caller.listSteps()) {
+                if (step.isDeadEnd()) {
+                    throw createError(step.getLabel(), "has no effect. End its stream with to() or foreach()");
+                }
+            }
+        }
+        new CycleCheck(sorted).refuseCycles();
+
+        ApplicationBuilder builder = Application.builder();
+        for (StoreSpec store : stores.values()) {
+            if (store instanceof KeyValueSpec<?, ?> keyValue) {
+                builder.addStore(keyValue);
+            } else if (store instanceof WindowedSetSpec<?, ?> set) {
+                builder.addStore(set);
+            }
+        }
+        outputs.values().forEach(output -> builder.addOutput(output.topic(), output.partitioning()));
+        for (Caller caller : sorted) {
+            caller.declaration().accept(builder);
+            builder.uses(caller.listResources().toArray(Resource[]::new));
+        }
+        boolean hasStage = callers.stream()
+                .anyMatch(caller -> caller.input() != null && outputs.containsKey(identifyTopic(caller.input())));
+        return needsOrder && hasStage ? builder.setMaxDelay(Duration.ZERO) : builder;
+    }
+
+    private List<Caller> sortCallers() {
+        return callers.stream().sorted(Comparator.comparing(Caller::kind)).toList();
+    }
+
+    /** Returns each caller, and below it the steps that run in its calls. */
+    String describe() {
+        StringBuilder text = new StringBuilder();
+        callers.forEach(caller -> describeStep(caller.step(), 0, text));
+        return text.toString();
+    }
+
+    private static void describeStep(Step<?, ?> step, int depth, StringBuilder text) {
+        List<String> storeNames = step.getResources().stream()
+                .filter(StoreSpec.class::isInstance)
+                .map(store -> ((StoreSpec) store).name())
+                .toList();
+        text.append("  ".repeat(depth))
+                .append(step.getLabel())
+                .append(storeNames.isEmpty() ? "" : " " + storeNames)
+                .append('\n');
+        step.listSuccessors().forEach(successor -> describeStep(successor, depth + 1, text));
+    }
+}

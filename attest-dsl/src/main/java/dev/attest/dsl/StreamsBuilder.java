@@ -1,0 +1,89 @@
+package dev.attest.dsl;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputMode;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.KeyValueStore;
+import dev.attest.api.Processors;
+import dev.attest.api.Topic;
+
+/**
+ * Describes a job as streams and tables. Each method that adds a step throws {@link IllegalArgumentException}, with the step's
+ * name, if the step cannot work. The functions that are passed to steps run on many threads, and again after a crash.
+ */
+public final class StreamsBuilder {
+    private final Graph graph = new Graph();
+
+    /** Reads {@code topic}, which is partitioned by its key. A record's time is its Kafka timestamp. */
+    public <K, V> KStream<K, V> stream(Topic<K, V> topic) {
+        Step<K, V> step = new Step<>("stream(" + topic.name() + ")");
+        graph.addCaller(
+                Graph.CallerKind.SOURCE,
+                step,
+                topic,
+                builder -> builder.addInput(topic, task -> Inputs.createProcessor(step.openSuccessors(task))));
+        return new KStream<>(graph, step, Shape.of(topic));
+    }
+
+    /**
+     * Reads {@code topic} with the times that {@code extractor} gives. They take effect at the next repartition, which the
+     * first stateful step adds if there is none.
+     */
+    public <K, V> KStream<K, V> stream(Topic<K, V> topic, TimestampExtractor<K, V> extractor) {
+        Step<K, V> step = new Step<>("stream(" + topic.name() + ")");
+        graph.addCaller(
+                Graph.CallerKind.SOURCE,
+                step,
+                topic,
+                builder -> builder.addInput(
+                        topic,
+                        InputMode.UNTIMED,
+                        task -> Inputs.createProcessor(step.openSuccessors(task), extractor)));
+        return new KStream<>(graph, step, Shape.of(topic).withPartitioned(false));
+    }
+
+    /** Keeps the latest value of each key of {@code topic}, which may be compacted, in a store that has the topic's name. */
+    public <K, V> KTable<K, V> table(Topic<K, V> topic) {
+        String label = graph.createLabel("table", topic.name());
+        KeyValueSpec<K, V> store =
+                graph.addStore(label, () -> KeyValueSpec.of(topic.name(), topic.keySerde(), topic.valueSerde()));
+        Step<K, V> step = new Step<K, V>(label).addResources(store).markTerminal();
+        graph.addCaller(
+                Graph.CallerKind.TABLE,
+                step,
+                topic,
+                builder -> builder.addInput(
+                        topic,
+                        step.listSuccessors().isEmpty()
+                                ? Processors.materialize(store)
+                                : Processors.declareTable(task -> {
+                                    KeyValueStore<K, V> rows = task.getKeyValueStore(store);
+                                    Sink<K, V> next = step.openSuccessors(task);
+                                    return Inputs.<K, V>createProcessor((key, value, timestampMs, headers) -> {
+                                        rows.put(Graph.requirePart(key, "key", label), value);
+                                        next.accept(key, value, timestampMs, headers);
+                                    });
+                                })));
+        return new KTable<>(new KStream<>(graph, step, Shape.of(topic)), store);
+    }
+
+    /** Returns the graph as text: each source, stage and handler, and below it the steps that run in its calls, with their stores. */
+    public String describe() {
+        return graph.describe();
+    }
+
+    /**
+     * Returns the job in a new builder, to which settings, queries and processors can be added. Add no step afterwards.
+     *
+     * @throws IllegalArgumentException if a stream has no effect, or the graph has a cycle
+     */
+    public ApplicationBuilder toApplicationBuilder() {
+        return graph.compile();
+    }
+
+    /** Returns the job with default settings. It throws what {@link #toApplicationBuilder} throws. */
+    public Application build() {
+        return toApplicationBuilder().build();
+    }
+}

@@ -1,0 +1,65 @@
+package dev.attest.dsl;
+
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.Resource;
+import dev.attest.api.TaskContext;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.apache.kafka.common.serialization.Serde;
+
+/**
+ * An aggregate over windows, and the two steps that every kind of windows has: one that receives the records, and a handler.
+ *
+ * @param input is partitioned
+ */
+record WindowAggregation<K, V, A>(
+        KStream<K, V> input,
+        String name,
+        String label,
+        Update<K, V, A> update,
+        BinaryOperator<A> merger,
+        Serde<A> serde) {
+    Graph getGraph() {
+        return input.getGraph();
+    }
+
+    Serde<K> getKeySerde() {
+        return input.getKeySerde(label);
+    }
+
+    /** Extends {@code grace}, so that the results of earlier windows and joins are on time. */
+    long extendGraceMs(Duration grace) {
+        return grace.toMillis() + input.getShape().delayMs();
+    }
+
+    /** Connects the sinks of {@code factory} to the input. They receive no null key. */
+    void addReceivingStep(BiFunction<TaskContext, LateOutput<K, V>, Sink<K, V>> factory, Resource... stores) {
+        Step<K, V> step = new Step<K, V>(label).addResources(stores).markTerminal();
+        LateOutput<K, V> late = input.addLateOutput(step);
+        input.getStep().addSuccessor(step, task -> {
+            Sink<K, V> sink = factory.apply(task, late);
+            return (key, value, timestampMs, headers) ->
+                    sink.accept(Graph.requirePart(key, "key", label), value, timestampMs, headers);
+        });
+    }
+
+    /** {@code declaration} adds a handler, whose results appear {@code delayMs} after their timestamps. */
+    WindowResults<K, A> addHandler(
+            BiConsumer<ApplicationBuilder, Function<TaskContext, WindowResults.Receiver<K, A>>> declaration,
+            long delayMs,
+            Resource... stores) {
+        Step<K, WindowResults.Result<A>> handler =
+                new Step<K, WindowResults.Result<A>>("results(" + name + ")").addResources(stores);
+        getGraph()
+                .addCaller(
+                        Graph.CallerKind.HANDLER,
+                        handler,
+                        null,
+                        builder -> declaration.accept(
+                                builder, task -> WindowResults.createReceiver(handler.openSuccessors(task))));
+        return new WindowResults<>(getGraph(), handler, input.getShape().withDelayMs(delayMs), serde);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.dsl.Operation;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PipelineSimulationTest {
+    private static final long SEED_COUNT = 80;
+
+    @Test
+    void everyOperationOfTheDslMatchesItsModelUnderFaults() {
+        Campaign.Result result = Campaign.runCampaign("--dsl", "--seeds=" + SEED_COUNT);
+
+        assertThat(result.failures())
+                .as("failures by seed. Replay one with: attest-faults/simulate --dsl --seed SEED")
+                .isEmpty();
+        assertThat(result.coverage().getCounts())
+                .containsEntry("pipelines that match their model", SEED_COUNT)
+                .containsKeys("crash with a running task", "fault: PROCESS_PAUSE")
+                .containsKeys(Stream.of(Operation.Kind.values())
+                        .map(kind -> "pipeline with " + kind)
+                        .toArray(String[]::new));
+    }
+}
