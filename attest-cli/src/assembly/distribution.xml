@@ -34,7 +34,8 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
-        <include>packaging/statefulset.yaml</include>
+        <include>packaging/Dockerfile</include>
+        <include>packaging/helm/**</include>
       </includes>
     </fileSet>
   </fileSets>

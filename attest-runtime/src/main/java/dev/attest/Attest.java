@@ -7,6 +7,8 @@ import dev.attest.control.FirstStartOptions;
 import dev.attest.control.ResultFormat;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.LogException;
+import dev.attest.log.PreflightReport;
+import dev.attest.log.kafka.Preflight;
 import dev.attest.task.WorkerListener;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,16 @@ public final class Attest {
                 config,
                 listener,
                 new FirstStartOptions(config.getSharingApplicationIds(), resultFormat));
+    }
+
+    /**
+     * Lists everything that Kafka lacks for {@code application}, as seen with the credentials of {@code config}. Changes nothing.
+     *
+     * @throws LogException if Kafka cannot be reached
+     */
+    public static PreflightReport checkCluster(Application application, AttestConfig config) {
+        return Preflight.checkCluster(
+                config, new ApplicationProgram(application, config.getApplicationId()).getTopics());
     }
 
     /**

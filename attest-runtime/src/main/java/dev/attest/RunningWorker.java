@@ -61,7 +61,7 @@ public final class RunningWorker implements AutoCloseable {
             CompletableFuture<Void> end = new CompletableFuture<>();
             AtomicBoolean hasReleasedResources = new AtomicBoolean();
             workerEnd = end;
-            WorkerThreads.start(started, failure -> {
+            WorkerThreads.start(started, listener, failure -> {
                 if (!hasReleasedResources.getAndSet(true)) {
                     Utils.closeQuietly(resources, "the worker's resources");
                 }

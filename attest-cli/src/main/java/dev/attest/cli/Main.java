@@ -18,6 +18,7 @@ import dev.attest.cli.traffic.CheckCommand;
 import dev.attest.cli.traffic.LoadCommand;
 import dev.attest.cli.upgrade.UpgradeCommand;
 import dev.attest.cli.worker.PaymentsCommand;
+import dev.attest.cli.worker.PreflightCommand;
 import dev.attest.cli.worker.Preloader;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.LocalPaths;
@@ -150,6 +151,7 @@ public final class Main {
         return List.of(
                 DemoCommand.class,
                 ClusterCommand.class,
+                PreflightCommand.class,
                 PaymentsCommand.class,
                 StatusCommand.class,
                 GetCommand.class,

@@ -49,6 +49,7 @@ public final class WorkerMetrics implements WorkerListener {
     private final MeterRegistry registry;
     private final Timer commitLatency;
     private final Map<CommitPhase, Timer> phaseTimers = new EnumMap<>(CommitPhase.class);
+    private final Counter busySeconds;
     private final Counter outputCount;
     private final Counter sessionEndCount;
     private final Counter wipeCount;
@@ -74,6 +75,7 @@ public final class WorkerMetrics implements WorkerListener {
         for (CommitPhase phase : CommitPhase.values()) {
             phaseTimers.put(phase, registry.timer("attest.commit.phase", "phase", phase.name()));
         }
+        busySeconds = Counter.builder("attest.busy").baseUnit("seconds").register(registry);
         outputCount = registry.counter("attest.outputs.committed");
         sessionEndCount = registry.counter("attest.sessions.ended");
         wipeCount = registry.counter("attest.wipes");
@@ -218,6 +220,11 @@ public final class WorkerMetrics implements WorkerListener {
     public void onRecordCounts(RecordCounts increase) {
         lateCount.increment((double) increase.lateCount());
         delayedCount.increment((double) increase.delayedCount());
+    }
+
+    @Override
+    public void onBusyTime(long nanos) {
+        busySeconds.increment((double) nanos / 1e9);
     }
 
     @Override

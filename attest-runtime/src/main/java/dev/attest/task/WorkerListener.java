@@ -40,6 +40,9 @@ public interface WorkerListener extends CommitListener {
     /** Called after a commit that has added {@code increase} to the totals of its task. */
     default void onRecordCounts(RecordCounts increase) {}
 
+    /** Called after each step of a processing thread, with its duration divided by the number of those threads. */
+    default void onBusyTime(long nanos) {}
+
     /** Called for each failed attempt that leaves a record waiting. */
     default void onRecordFailure(int partition) {}
 

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,7 @@ final class LoopThread {
     private final String name;
     private final Loop loop;
     private final CompletableFuture<Void> termination;
-    private final Runnable afterStep;
+    private final LongConsumer afterStep;
     private final Runnable onExit;
     private final AtomicBoolean isWoken = new AtomicBoolean();
     private volatile Thread thread;
@@ -36,7 +37,8 @@ final class LoopThread {
     /** The value of {@link #hangDurationMs} when {@link #observedCall} was first seen. */
     private long callStartMs;
 
-    LoopThread(String name, Loop loop, CompletableFuture<Void> termination, Runnable afterStep, Runnable onExit) {
+    /** {@code afterStep} receives the duration of each step, in nanoseconds. */
+    LoopThread(String name, Loop loop, CompletableFuture<Void> termination, LongConsumer afterStep, Runnable onExit) {
         this.name = name;
         this.loop = loop;
         this.termination = termination;
@@ -82,8 +84,9 @@ final class LoopThread {
         try {
             while (!termination.isDone() && !loop.getTermination().isDone()) {
                 isWoken.set(false);
+                long startNanos = System.nanoTime();
                 long delayMs = loop.step();
-                afterStep.run();
+                afterStep.accept(System.nanoTime() - startNanos);
                 if (delayMs > 0 && !isWoken.get()) {
                     // An interrupt that user code leaves set would turn the wait into a spin.
                     Thread.interrupted();

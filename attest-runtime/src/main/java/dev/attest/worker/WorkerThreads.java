@@ -1,8 +1,10 @@
 package dev.attest.worker;
 
 import dev.attest.runtime.Loop;
+import dev.attest.task.WorkerListener;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +18,19 @@ public final class WorkerThreads {
      * @param onEnd receives the worker's failure or null, once the stores are closed or a thread is found to hang. It is
      *     repeated while it throws {@link OutOfMemoryError}
      */
-    public static void start(Worker worker, Consumer<@Nullable Throwable> onEnd) {
+    public static void start(Worker worker, WorkerListener listener, Consumer<@Nullable Throwable> onEnd) {
         List<Loop> loops = worker.getActors();
         var supervisor =
                 new WorkerSupervisor(loops.toArray(Loop[]::new), worker::findFatalError, worker::closeStores, onEnd);
         Runnable onExit = supervisor::recordExit;
+        LongConsumer reportStep = nanos -> listener.onBusyTime(nanos / (loops.size() - 1));
         List<LoopThread> taskThreads = IntStream.range(1, loops.size())
                 .mapToObj(index -> new LoopThread(
-                        "attest-tasks-" + index, loops.get(index), worker.getTermination(), () -> {}, onExit))
+                        "attest-tasks-" + index, loops.get(index), worker.getTermination(), reportStep, onExit))
                 .toList();
         Loop control = loops.get(0);
         AbandonedCalls calls = worker.createAbandonedCalls();
-        Runnable watchTaskThreads = () -> {
+        LongConsumer watchTaskThreads = unused -> {
             taskThreads.forEach(thread -> thread.replaceIfHanging(calls, control.getNowMs()));
             calls.publishHolds();
         };

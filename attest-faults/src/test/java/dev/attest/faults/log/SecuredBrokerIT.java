@@ -21,6 +21,7 @@ import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.log.kafka.Preflight;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,8 +30,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -40,6 +43,7 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.utils.internals.SecurityUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -181,6 +185,7 @@ class SecuredBrokerIT {
                     MetadataBarrier.waitForBrokers(cluster.getAdmin());
                 }
                 fixture.settings.putAll(clientSettings);
+                checkPreflight(fixture, topics, removed);
                 if (removed == null) {
                     useEveryOperation(fixture, topics);
                 } else if (removed.pattern().resourceType() != ResourceType.GROUP) {
@@ -190,6 +195,53 @@ class SecuredBrokerIT {
                 }
             }
         }
+    }
+
+    private static void checkPreflight(KafkaFixture fixture, Topics topics, AclBinding removed) {
+        List<String> problems = Preflight.checkCluster(AttestConfig.of(fixture.settings), topics)
+                .problems();
+        if (removed == null) {
+            assertThat(problems).isEmpty();
+        } else {
+            assertThat(problems)
+                    .as("without %s", removed)
+                    .isNotEmpty()
+                    .allSatisfy(problem -> assertThat(problem)
+                            .startsWith("The ACL "
+                                    + SecurityUtils.operationName(
+                                            removed.entry().operation()) + " on ")
+                            .contains(removed.pattern().name()));
+        }
+    }
+
+    @Test
+    void preflightListsEveryProblemAtOnceAndChangesNothing() throws IOException {
+        getResult(cluster.getAdmin()
+                .createTopics(
+                        List.of(new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
+                .all());
+        List<AclBinding> acls = readDocumentedAcls("new", "compacted", "absent");
+        acls.removeIf(acl -> acl.pattern().resourceType() != ResourceType.TOPIC);
+        createAcls(acls);
+        MetadataBarrier.waitForBrokers(cluster.getAdmin());
+        Set<String> topicNames = getResult(cluster.getAdmin().listTopics().names());
+
+        String output = CommandResult.runAttest(
+                        "preflight",
+                        "--config=" + writeSettings(clientSettings),
+                        "--application-id=new",
+                        "--input=compacted",
+                        "--output=absent")
+                .requireExitCode(1);
+
+        assertThat(output)
+                .contains(
+                        "The ACL Write on transactional IDs with the prefix new- is missing",
+                        "The ACL Read on group new is missing",
+                        "Output topic absent does not exist",
+                        "Topic compacted has cleanup.policy=compact",
+                        "FAILED: 4 problem(s)");
+        assertThat(getResult(cluster.getAdmin().listTopics().names())).isEqualTo(topicNames);
     }
 
     private static void checkPartitionCountWithoutAlterAcl(PaymentsJob job) {
@@ -274,14 +326,17 @@ class SecuredBrokerIT {
                         .containsAll(acls));
     }
 
-    private static List<String> createCommand(PaymentsJob job, Map<String, Object> settings) throws IOException {
-        Path file = Files.write(
+    private static Path writeSettings(Map<String, Object> settings) throws IOException {
+        return Files.write(
                 Files.createTempFile(directory, "worker", ".properties"),
                 settings.entrySet().stream().map(Object::toString).toList());
+    }
+
+    private static List<String> createCommand(PaymentsJob job, Map<String, Object> settings) throws IOException {
         return List.of(
                 Installation.getLauncher().toString(),
                 "payments",
-                "--config=" + file,
+                "--config=" + writeSettings(settings),
                 "--application-id=" + job.getApplicationId(),
                 "--input=" + job.getInputTopic(),
                 "--output=" + job.getOutputTopic(),

@@ -167,6 +167,10 @@ public final class KafkaLog implements Log {
         return new KafkaLog(config, Topics.createInternal(applicationId));
     }
 
+    RequestLoop getRequestLoop() {
+        return requests;
+    }
+
     @Override
     public CompletableFuture<Long> append(TopicPartition partition, byte @Nullable [] key, byte @Nullable [] value) {
         return Futures.translateFailure(

@@ -5,10 +5,12 @@ import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -40,9 +42,10 @@ final class Provisioner {
     /** Blocks until all topics exist and are safe. Nothing is created on a cluster that is refused as it stands. */
     ClusterState prepareCluster() {
         ClusterState cluster = waitFor("check the Kafka cluster", inspector.describeCluster(topics.listAll()));
-        List<TopicState> inputs = getUserTopics(cluster, topics.inputs(), "Input");
-        getUserTopics(cluster, topics.outputs(), "Output");
-        checkPartitionCounts(inputs, cluster);
+        requireUserTopics(cluster);
+        findPartitionCountProblem(config, topics, cluster).ifPresent(problem -> {
+            throw config.createException(problem);
+        });
         waitFor("check the ACLs", inspector.requireMarkerAcls(topics.outputs()));
         requireSafe(cluster);
         if (!cluster.topics().keySet().containsAll(topics.listAll())) {
@@ -57,10 +60,13 @@ final class Provisioner {
     }
 
     /** Equal counts that do not fit an existing application are left to its workers, which halt until that is repaired. */
-    private void checkPartitionCounts(List<TopicState> inputs, ClusterState cluster) {
+    static Optional<String> findPartitionCountProblem(KafkaConfig config, Topics topics, ClusterState cluster) {
+        List<TopicState> inputs = cluster.selectTopics(topics.inputs().stream()
+                .filter(name -> !topics.managed().contains(name))
+                .toList());
         int taskCount = InternalTopics.findTaskCount(config, topics, cluster).orElse(0);
         if (config.getTaskCount() > 0 && config.getTaskCount() != taskCount) {
-            throw config.createException(
+            return Optional.of(
                     "task.count is " + config.getTaskCount() + ", but the application has " + taskCount + " tasks");
         }
         boolean areMultiples =
@@ -69,26 +75,38 @@ final class Provisioner {
                 inputs.stream().map(TopicState::getPartitionCount).distinct().count() == 1;
         boolean isNew = !cluster.topics().containsKey(topics.getChangelog());
         if (!areMultiples && (!areEqual || (isNew && config.getTaskCount() > 0))) {
-            throw config.createException("Input topics must have the same partition count"
+            return Optional.of("Input topics must have the same partition count"
                     + (taskCount > 0 ? ", a multiple of the task count " + taskCount : "") + ", but have "
                     + inputs.stream()
                             .map(input -> input.getName() + "=" + input.getPartitionCount())
                             .toList());
         }
+        return Optional.empty();
     }
 
-    private List<TopicState> getUserTopics(ClusterState cluster, List<String> names, String role) {
-        List<String> userNames =
-                names.stream().filter(name -> !topics.managed().contains(name)).toList();
+    /** Returns the inputs and outputs that the user creates. */
+    static List<String> listUserTopics(Topics topics) {
+        return Stream.concat(topics.inputs().stream(), topics.outputs().stream())
+                .filter(name -> !topics.managed().contains(name))
+                .distinct()
+                .toList();
+    }
+
+    static String describeAbsence(Topics topics, String name) {
+        return (topics.inputs().contains(name) ? "Input" : "Output") + " topic " + name
+                + " does not exist; create it first";
+    }
+
+    private void requireUserTopics(ClusterState cluster) {
+        List<String> userNames = listUserTopics(topics);
         if (!cluster.topics().keySet().containsAll(userNames)) {
             cluster.topics().putAll(waitFor("describe topics", inspector.describeNewTopics(userNames)));
         }
         for (String name : userNames) {
             if (!cluster.topics().containsKey(name)) {
-                throw config.createException(role + " topic " + name + " does not exist; create it first");
+                throw config.createException(describeAbsence(topics, name));
             }
         }
-        return cluster.selectTopics(userNames);
     }
 
     /**
@@ -139,13 +157,17 @@ final class Provisioner {
         try {
             return future.join();
         } catch (CompletionException e) {
-            Throwable cause = Futures.unwrapCause(e);
-            Object servers = config.getAdminSettings().get("bootstrap.servers");
-            String message =
-                    "Cannot %s at bootstrap.servers=%s: %s".formatted(operation, servers, Futures.describeError(cause));
-            throw cause instanceof TimeoutException || cause.getCause() instanceof TimeoutException
-                    ? new LogException(message, cause)
-                    : config.createException(message, cause);
+            throw translateFailure(config, operation, e);
         }
+    }
+
+    static RuntimeException translateFailure(KafkaConfig config, String operation, CompletionException failure) {
+        Throwable cause = Futures.unwrapCause(failure);
+        Object servers = config.getAdminSettings().get("bootstrap.servers");
+        String message =
+                "Cannot %s at bootstrap.servers=%s: %s".formatted(operation, servers, Futures.describeError(cause));
+        return cause instanceof TimeoutException || cause.getCause() instanceof TimeoutException
+                ? new LogException(message, cause)
+                : config.createException(message, cause);
     }
 }

@@ -2,6 +2,7 @@ package dev.attest.log.kafka;
 
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.Route;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -18,6 +19,19 @@ final class TopicCreation {
 
     /** After a timeout the topic can still be created. */
     static CompletableFuture<?> createTopic(RequestLoop loop, RequestLoop.Policy policy, NewTopic definition) {
+        return sendRequest(loop, policy, convertDefinition(definition), new CreateTopicsRequestData());
+    }
+
+    /** Fails as a creation would. Creates nothing. */
+    static CompletableFuture<?> validateCreation(RequestLoop loop, NewTopic definition) {
+        return sendRequest(
+                loop,
+                loop.getDefaultPolicy(),
+                convertDefinition(definition),
+                new CreateTopicsRequestData().setValidateOnly(true));
+    }
+
+    private static CreatableTopic convertDefinition(NewTopic definition) {
         CreatableTopic topic = new CreatableTopic()
                 .setName(definition.name())
                 .setNumPartitions(definition.numPartitions())
@@ -34,7 +48,7 @@ final class TopicCreation {
                 .configs()
                 .forEach((name, value) -> topic.configs()
                         .add(new CreatableTopicConfig().setName(name).setValue(value)));
-        return sendRequest(loop, policy, topic, new CreateTopicsRequestData());
+        return topic;
     }
 
     /**
@@ -42,9 +56,7 @@ final class TopicCreation {
      * it has that topic or gives no answer, as without the ACL Create. Creates nothing.
      */
     static CompletableFuture<Boolean> confirmAbsence(RequestLoop loop, String name) {
-        CreatableTopic topic =
-                new CreatableTopic().setName(name).setNumPartitions(1).setReplicationFactor((short) 1);
-        return sendRequest(loop, loop.getDefaultPolicy(), topic, new CreateTopicsRequestData().setValidateOnly(true))
+        return validateCreation(loop, new NewTopic(name, 1, (short) 1).configs(Map.of()))
                 .handle((response, failure) -> failure == null);
     }
 

@@ -1,23 +1,29 @@
-# The image needs Java 17 or later, bash, and the distribution unpacked in /opt/attest.
-# The Secret "payments-config" holds worker.properties, with bootstrap.servers and any TLS or SASL settings.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: payments
+  name: {{ .Release.Name }}
 spec:
-  serviceName: payments
-  replicas: 3
+  serviceName: {{ .Release.Name }}
+  {{- if not .Values.autoscaling.enabled }}
+  replicas: {{ .Values.replicas }}
+  {{- end }}
   podManagementPolicy: Parallel
   # A new worker is ready before it is given copies; this leaves time for them to arrive.
   minReadySeconds: 30
   selector:
-    matchLabels: { app: payments }
+    matchLabels: { app: {{ .Release.Name | quote }} }
   template:
     metadata:
-      labels: { app: payments }
+      labels:
+        app: {{ .Release.Name | quote }}
+        application: {{ .Values.applicationId | quote }}
     spec:
       terminationGracePeriodSeconds: 120
       automountServiceAccountToken: false
+      {{- with .Values.serviceAccountName }}
+      serviceAccountName: {{ . | quote }}
+      {{- end }}
+      nodeSelector: {{ toJson .Values.nodeSelector }}
       securityContext:
         runAsNonRoot: true
         runAsUser: 1000
@@ -30,36 +36,44 @@ spec:
           topologyKey: topology.kubernetes.io/zone
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
-            matchLabels: { app: payments }
+            matchLabels: { app: {{ .Release.Name | quote }} }
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
-            matchLabels: { app: payments }
+            matchLabels: { app: {{ .Release.Name | quote }} }
       containers:
         - name: worker
-          image: registry.example.com/attest:0.3.0
-          command:
-            - /opt/attest/bin/attest
+          image: {{ required "image must name an image built from packaging/Dockerfile" .Values.image | quote }}
+          args:
             - payments
             - --config=/etc/attest/worker.properties
+            - {{ print "--application-id=" .Values.applicationId | quote }}
+            - {{ print "--input=" .Values.input | quote }}
+            - {{ print "--output=" .Values.output | quote }}
             - --state-directory=/var/lib/attest/state
             - --name=$(POD_NAME)
             - --zone=$(ZONE)
             - --peer-port=7400
             - --http-host=0.0.0.0
             - --http-port=9404
+            {{- range .Values.extraArguments }}
+            - {{ . | quote }}
+            {{- end }}
           env:
             - name: POD_NAME
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
-            # Kubernetes 1.35 and later copy this label from the node. Otherwise it is empty:
-            # run one StatefulSet per zone, each with a nodeSelector and a fixed value here.
             - name: ZONE
+              {{- if .Values.zone }}
+              value: {{ .Values.zone | quote }}
+              {{- else }}
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
-            - name: ATTEST_CACHE_DIRECTORY
-              value: /var/lib/attest/cache
+              {{- end }}
+            {{- range .Values.extraEnv }}
+            - {{ toJson . }}
+            {{- end }}
           ports:
             - { name: http, containerPort: 9404 }
             # A service mesh must skip this port.
@@ -72,11 +86,7 @@ spec:
             httpGet: { path: /live, port: http }
           readinessProbe:
             httpGet: { path: /ready, port: http }
-          resources:
-            # For 1.6 billion IDs per worker, standbys included (docs/sizing.md). The worker sizes itself from the limit.
-            # There is no CPU limit: a throttled worker can miss the failure timeout.
-            requests: { cpu: "1", memory: 4Gi }
-            limits: { memory: 4Gi }
+          resources: {{ toJson .Values.resources }}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
@@ -85,49 +95,24 @@ spec:
             - { name: config, mountPath: /etc/attest, readOnly: true }
       volumes:
         - name: config
-          secret: { secretName: payments-config }
+          secret: { secretName: {{ .Values.configSecret | quote }} }
   volumeClaimTemplates:
     - metadata:
         name: state
       spec:
         accessModes: [ReadWriteOnce]
+        {{- with .Values.storage.className }}
+        storageClassName: {{ . | quote }}
+        {{- end }}
         resources:
-          requests: { storage: 100Gi }
----
-apiVersion: v1
-kind: Service
-metadata:
-  name: payments
-spec:
-  clusterIP: None
-  selector: { app: payments }
-  ports:
-    - { name: http, port: 9404 }
+          requests: { storage: {{ .Values.storage.size | quote }} }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
-  name: payments
+  name: {{ .Release.Name }}
 spec:
   # A task has two copies, so an eviction of two workers at once could take both.
   maxUnavailable: 1
   selector:
-    matchLabels: { app: payments }
----
-apiVersion: networking.k8s.io/v1
-kind: NetworkPolicy
-metadata:
-  name: payments
-spec:
-  podSelector:
-    matchLabels: { app: payments }
-  policyTypes: [Ingress]
-  ingress:
-    - ports: [{ port: peer }]
-      from:
-        - podSelector:
-            matchLabels: { app: payments }
-    # Status and metrics have no authentication. Add the namespace of your monitoring here.
-    - ports: [{ port: http }]
-      from:
-        - podSelector: {}
+    matchLabels: { app: {{ .Release.Name | quote }} }
