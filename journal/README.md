@@ -1,0 +1,527 @@
+# The journal
+
+Each file is one design decision or one bug: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of its time; [the manual](../README.md#documentation) describes the current one. Each topic lists its main designs first.
+
+## Processing records
+
+- [The hot path](hot-path.md)
+- [Draining a backlog](backlog.md)
+- [Threads and loops](threads.md)
+- [One scheduler for a thread's tasks](task-scheduler.md)
+- [Undoing a failed record](bad-records.md)
+- [Keys that reach the wrong task](partitioning.md)
+- [Whose clock judges a timestamp](broker-clock.md)
+
+<details><summary>Further entries</summary>
+
+- [Why format version 2 drained a backlog more slowly](backlog-regression.md)
+- [Bounding the cost of a batch](batch-limits.md)
+- [Concurrent `recover dead-letter` commands copied a record twice](concurrent-dead-letters.md)
+- [Valid records were dead-lettered without retries](dead-letter-without-retry.md)
+- [A fast majority of brokers expired the window](fast-broker-clock.md)
+- [A header key that is not UTF-8 was changed](header-key-bytes.md)
+- [A result did not have its input's negative timestamp](negative-timestamps.md)
+- [`recover dead-letter` copied wrong records, or to wrong topics](operator-dead-letter.md)
+- [Parsing payments](payment-parsing.md)
+- [A deserializer's reused object changed queued records](reused-deserializer-object.md)
+- [A serializer's reused array changed pending writes](reused-serializer-array.md)
+- [Short calls were abandoned, and a skip passed nothing](short-calls-abandoned.md)
+- [Failures without a stack trace shared one signature](stackless-failures.md)
+- [A skip applied to a later record with the same offset](stale-skip-decision.md)
+- [A job without stores reordered a key that had moved](stateless-resize.md)
+- [Stray records and slow heartbeats](stray-records-and-slow-heartbeats.md)
+- [A producer changes from seconds to milliseconds](timestamps-in-seconds.md)
+- [Retries were accepted again before a task had learned its partitioner](unlearned-partitioner.md)
+- [Fast brokers still expired the window](worker-clock-majority.md)
+
+</details>
+
+## The store
+
+- [Our own store engine instead of RocksDB](store-engine.md)
+- [What the disk's evidence says](evidence.md)
+- [The windowed set](windowed-set.md)
+- [The key-value store](key-value-store.md)
+- [Checkpoints, and how the store was tested](checkpoints.md)
+- [State beyond the memory](large-state.md)
+- [Proving that a copy has all its runs](state-digests.md)
+
+<details><summary>Further entries</summary>
+
+- [The heap of a worker with 200 million IDs](collector.md)
+- [Colliding keys shared one probe sequence](colliding-keys.md)
+- [A restart that does not wait for its filters](combined-filter.md)
+- [A deleted state directory looked like a full disk](deleted-state-directory.md)
+- [A rebuild failed in a deleted task directory](deleted-task-directory.md)
+- [Arriving tasks blocked the running ones](directory-sync-at-open.md)
+- [Copies that fill the disk](disk-space.md)
+- [A flipped bit in a resident filter hid an entry](flipped-filter-bit.md)
+- [A flipped bit in an index on the heap hid an entry](flipped-index-bit.md)
+- [Colliding IDs](hash-collisions.md)
+- [Damage on the owner's heap](heap-damage.md)
+- [An interrupted wipe left its files for good](interrupted-wipe.md)
+- [Large values exhausted the heap](large-values.md)
+- [One merge filled the disk for all tasks](merge-filled-disk.md)
+- [Filters outside the heap](off-heap.md)
+- [A large copy of version 1 ran without some live runs](omitted-version-1-runs.md)
+- [A shortened time to live reclaimed nothing](shortened-time-to-live.md)
+- [Simultaneous sweeps exceeded the heap and the quota](sweep-budget.md)
+- [When a key-value store is swept](sweep.md)
+- [A run of version 1 was trusted on its manifest](unlabeled-runs.md)
+- [A bad sector stopped its task for good](unreadable-block.md)
+- [Wipes blocked the running tasks](wipe-blocks-running-tasks.md)
+
+</details>
+
+## Commits and the Kafka clients
+
+- [Two transactional IDs in turn](commit-cycle.md)
+- [Writing transactions](transaction-writer.md)
+- [Fetching without `KafkaConsumer`](fetcher.md)
+- [Queues of transaction markers](marker-queues.md)
+- [Settings and structure of the Kafka clients](kafka-clients.md)
+- [CPU time at 2,500 events/s](steady-cpu.md)
+
+<details><summary>Further entries</summary>
+
+- [Latency on busy brokers](broker-load.md)
+- [An application's own kafka-clients](client-versions.md)
+- [Commands failed while one broker was paused](command-with-silent-broker.md)
+- [The size of a commit record](commit-size.md)
+- [A commit without the transaction coordinator](direct-commit.md)
+- [The documented ACLs did not suffice for a repeated commit](documented-acls-ended-sessions.md)
+- [A Kafka I/O thread ended for good](ended-io-threads.md)
+- [A malformed JAAS setting printed its password](jaas-password.md)
+- [Why Kafka 4.0 brokers are refused](kafka-4.0.md)
+- [Which Kafka settings stop a worker](kafka-checks.md)
+- [A reader stayed with a follower that had left the ISR](lagging-read-replica.md)
+- [An idle task waited for a broker without partitions](lookup-waits-for-every-broker.md)
+- [An error printed a line of a pasted private key](pasted-private-key.md)
+- [A security plug-in's own settings were refused](plugin-settings.md)
+- [Stalls of the Kafka clients, and the test that finds them](protocol-faults.md)
+- [Transactions under a producer quota](quotas.md)
+- [A renewed keystore stalled the worker](renewed-keystore.md)
+- [One live broker counted as a cluster of one](replication-waiver-in-outage.md)
+- [A result above `segment.bytes` ended the session at each attempt](result-above-segment-size.md)
+- [A rotated SASL password needed a restart](rotated-sasl-password.md)
+- [A task kept the topic settings of its acquisition](stale-topic-settings.md)
+- [The state flag's writes timed out](state-flag-timeout.md)
+- [Slow reads from tiered storage](tiered-reads.md)
+- [Timeouts did not grow](timeouts-that-did-not-grow.md)
+- [Workers refused a topic that had just been created](topic-unknown-to-brokers.md)
+
+</details>
+
+## Failover and placement
+
+- [Failure detection and the steps of a failover](failover.md)
+- [Failover on slow brokers, cuts from Kafka, and overload](failover-steps.md)
+- [The planner](placement.md)
+- [A stored target and one state per member](target-placement.md)
+- [Moving tasks off a slow worker](slow-workers.md)
+- [Failovers on saturated brokers](saturation.md)
+- [Finding stalls](stalls.md)
+- [A fence counts only after an acknowledged write](durable-fence.md)
+
+<details><summary>Further entries</summary>
+
+- [A worker that got no large responses kept a task in its acquisition](acquisition-without-responses.md)
+- [Background work of one task burdened the others](background-work-in-failovers.md)
+- [A barrier read the offsets of another layout](barrier-across-layouts.md)
+- [New copies after an outage](churn.md)
+- [A failed append of a claim stopped the worker](claim-append-race.md)
+- [A worker's restart let future timestamps pass](clock-majority-after-restart.md)
+- [Starting with a cold page cache](cold-start.md)
+- [Control traffic at 1,000 workers](control-traffic.md)
+- [An owner kept a task whose input it could not fetch](failing-fetch.md)
+- [How a session is fenced](fencing-call.md)
+- [The first start of 1,000 workers](first-start.md)
+- [Keeping tasks grouped by leader](grouping.md)
+- [Moving a task to a new worker](handover.md)
+- [A hang in a callback stopped every task](hang-in-callback.md)
+- [A worker with a hanging disk took tasks and never exited](hanging-disk.md)
+- [The lag of a halted task omitted records](incomplete-lag.md)
+- [Verdicts during an overload](overload.md)
+- [The partition count check waited for Kafka's controller](partition-count-check-stall.md)
+- [The peer network](peer-network.md)
+- [Empty connections blocked the peer port](peer-port-delay.md)
+- [A broker probe missed a cut after a change of leaders](probe-of-former-leader.md)
+- [Rebuilding through Kafka](rebuild.md)
+- [A restart with 5 GB of state](restart.md)
+- [SIGTERM during the start-up gave exit code 143](sigterm-during-start-up.md)
+- [SIGTERM stopped the input for a whole transfer](sigterm-stops-input.md)
+- [A cut-off standby counted as caught up](stale-standby.md)
+- [Two stalls after rollbacks](stalls-after-rollbacks.md)
+- [A worker that started in a Kafka outage looked dead and misconfigured](start-in-outage.md)
+- [A worker's start-up, and the script's JVM options](start-up.md)
+- [Running tasks starved a rebuild of memory](starved-acquisition.md)
+- [Copying state from a peer](state-transfer.md)
+- [`attest status` listed tasks that do not exist](status-of-resized-changelog.md)
+- [A 300 ms timeout, and successors](suspicions.md)
+- [A transfer could move the rebuild start too far](transferred-rebuild-start.md)
+- [`status` showed "input lag 0" for an unknown lag](unknown-lag.md)
+- [A broker that no worker reached caused evictions](unreachable-leader.md)
+- [A stalled release had no reported cause](unreported-release.md)
+
+</details>
+
+## The audit: losses in Kafka
+
+- [One audit from recorded history](audit.md)
+- [Deleted evidence counted as intact](deleted-evidence.md)
+- [A coordinator loses the decision of a confirmed commit](lost-decision.md)
+- [Two coordinators decide one transaction in opposite ways](torn-transaction.md)
+- [Brokers that skip transaction markers](skipped-markers.md)
+- [A first start that repeats results](second-application.md)
+
+<details><summary>Further entries</summary>
+
+- [The changelog was never truncated](changelog-never-truncated.md)
+- [Repairing a truncated changelog](changelog-snapshots.md)
+- [A delayed marker ends the next transaction on Kafka 4.1](delayed-marker.md)
+- [A deposed coordinator could prove a lost marker](deposed-coordinator.md)
+- [An end offset from a deposed leader](deposed-leaders.md)
+- [A task halted for a marker that was not lost](false-lost-marker.md)
+- [Lost input went unnoticed before a task's first position](first-position.md)
+- [The gap check prevented the repair of a truncated changelog](gap-check-below-the-log-start.md)
+- [Three more causes of a growing changelog](late-truncation.md)
+- [A lost control record restored a partitioner candidate](lost-candidate-removal.md)
+- [A lost claim left its owner unfenced](lost-claim.md)
+- [A leader that lacks the position's epoch](lost-epochs.md)
+- [A halted task's output partition kept its lost marker](lost-marker-of-a-halted-task.md)
+- [A lost commit marker stalled its task](lost-marker.md)
+- [An output lost only a commit marker](lost-output-marker.md)
+- [A lost partition registration left a transaction without markers](lost-registration.md)
+- [A lost repair was repeated](lost-repair.md)
+- [A lost tail that no disk has](lost-tail-without-checkpoint.md)
+- [A restored marker committed an incomplete transaction](marker-of-an-incomplete-transaction.md)
+- [A partly lost commit record hid its results](partly-lost-commit.md)
+- [A lost tail is refilled under a running owner](refilled-changelog-tail.md)
+- [The repair of a tear hid later lost commits](repair-hid-lost-commits.md)
+- [An owner replaced the write receipt of a lost commit](replaced-receipt.md)
+- [A commit after a torn record counted as lacking its schema](schema-before-torn-record.md)
+- [Lost commits whose results are in a shared output](shared-output-loss.md)
+- [A fence of a transaction that Kafka never completes](stuck-transaction.md)
+- [A truncation deleted the evidence of a tear](truncated-tear.md)
+- [A slow standby was wiped without end](truncation-passed-standby.md)
+- [Results of lost commits were taken for another producer's](unattributed-results.md)
+- [A tear of an older release went unnoticed](unindexed-tear.md)
+
+</details>
+
+## Recovery commands
+
+- [One procedure for all damage](recovery-planner.md)
+- [Ways on after the log is damaged](operator-recovery.md)
+- [Input positions in a recovery](recovery-positions.md)
+- [Five cases that no evidence decides](undecidable-cases.md)
+
+<details><summary>Further entries</summary>
+
+- [A second table's backlog needed `--skip-results`](backlog-of-second-table.md)
+- [`move-input` missed a backlog in a stage's buffer](buffered-backlog.md)
+- [`resume` skipped deleted input of an idle task](deleted-input-after-offset-0.md)
+- [Recovered tasks were taken to have no state](first-seed-after-lost-topics.md)
+- [An interrupted reseed on a mirror could not be repeated](interrupted-mirror-reseed.md)
+- [The changelog and the control topic are both lost](lost-internal-topics.md)
+- [`move-input` ignored results that were lost with the input](lost-results-with-lost-input.md)
+- [A mirror of an output with append times was not rewound](mirror-append-time.md)
+- [A mirror's results were not tied to the state](mirror-results-and-state.md)
+- [A backup of 0.2.0 counted the payments of a mirror twice](mirror-without-fingerprint.md)
+- [The former cluster's producer IDs halted a task on a mirror](producer-ids-on-a-mirror.md)
+- [A restore into a new output failed only after its wrong results](provisional-results-of-a-restore.md)
+- [A recovery's replay decided otherwise than the lost commits](recovery-replay-divergence.md)
+- [Recovery took another application's results for its own](recovery-with-foreign-results.md)
+- [A recovery command released its claim with an open transaction](released-claim-after-error.md)
+- [Repin hid a commit that it could not decode](repin-after-lost-schema.md)
+- [Repin forgot the hold and the stores' generations](repin-forgot-control-state.md)
+- [`repin` halted undamaged tasks](repin-halted-undamaged-tasks.md)
+- [`repin` timed out behind a foreign transaction](repin-with-open-output-transaction.md)
+- [A reseed compared offsets of two deleted topics](reseed-across-topic-ids.md)
+- [A reseed deleted the commits that a rewind needed](reseed-deleted-rewind-target.md)
+- [Reseed accepted a disk behind the consumer group](reseed-from-older-disk.md)
+- [A reseed replaced a later state with equal input positions](reseed-of-equal-progress.md)
+- [A reseed skipped the disk of the current changelog](reseed-of-the-current-changelog.md)
+- [A restart undid `recover unpin-windows`](restart-pinned-window.md)
+- [Results of a former input blocked a recovery](results-of-former-input.md)
+- [`recover` resumed an application that a restore had replaced](resume-of-replaced-application.md)
+- [Retention deletes the only copy of lost commits](retention-after-fork.md)
+- [A rewind used an offset of a deleted input](rewind-across-topic-ids.md)
+- [A second mirror replayed payments that the state had](second-mirror-before-failover.md)
+- [Set-aside moved the only usable copy](set-aside-of-last-copy.md)
+- [`set-aside` moved the newest copy of a task without a halt](set-aside-without-a-halt.md)
+- [A slow reseed could not finish](slow-reseed.md)
+- [Recovery ignored where the results end](state-and-results-diverge.md)
+- [`resume` repeated the results of a recreated input](state-before-recreated-input.md)
+- [A truncation failed a command's read of the changelog](truncation-during-a-command.md)
+- [A restore on a mirror did not check the old results](unchecked-results-on-a-mirror.md)
+- [`verify` missed a commit whose marker was delayed](verify-delayed-marker.md)
+
+</details>
+
+## Imports, backups and cut-overs
+
+- [Importing IDs and totals](import.md)
+- [Export and cut-over](cutover.md)
+- [Committed phases, and the cut-over below the command line](cutover-phases.md)
+- [What a cut-over cannot observe](unobservable-cutover-facts.md)
+
+<details><summary>Further entries</summary>
+
+- [An abandoned application counted as a successor](abandoned-application-as-successor.md)
+- [Aborted records of a deleted input make a current backup look outdated](aborted-records-of-a-deleted-input.md)
+- [Dumps that alter IDs were imported (partly open)](altered-database-dumps.md)
+- [IDs that a tool had altered were imported](altered-ids.md)
+- [A restore of a backup of 0.2.0 repeated results or omitted imports](backup-without-application-id.md)
+- [A candidate reset halted every task after a rollback](candidate-reset-rollback.md)
+- [Concurrent imports of one file failed](concurrent-imports-of-one-file.md)
+- [An import that Kafka lost twice](confirmed-imports.md)
+- [A corrected opening count blocked a move to a mirror](count-lowered-by-import.md)
+- [A failed import did not block the cut-over](cutover-after-failed-import.md)
+- [A cut-over passed after a refused import](cutover-after-refused-import.md)
+- [A cut-over passed after an import that had timed out](cutover-after-timed-out-import.md)
+- [The reset of an unrelated application failed a cut-over](cutover-beside-reset.md)
+- [A cut-over ignored a halted task](cutover-halted-task.md)
+- [A cut-over that was repeated without its group omitted results](cutover-repeated-without-group.md)
+- [A cut-over took a routine wait for a stall](cutover-routine-waits.md)
+- [A cut-over that was repeated with another group lost results](cutover-with-corrected-group.md)
+- [A recovery skipped the deleted records of a recreated import topic](deleted-imports-of-recreated-topic.md)
+- [An export before the cut-over had position 0](export-before-cutover.md)
+- [An export missed the last commit](export-missed-last-commit.md)
+- [An export stated the partition count of a resized changelog](export-of-resized-changelog.md)
+- [Imports into a resumed application timed out](fence-of-a-reset-successor.md)
+- [`cutover --from-beginning` skipped deleted payments](from-beginning-after-retention.md)
+- [A reset of the consumer group closed windows early](group-reset-closed-windows.md)
+- [A damaged gzip member ended the file](gzip-members.md)
+- [A take-over offset outlived its topic](handover-of-former-topic.md)
+- [An import dropped IDs that only a former window had expired](import-after-a-longer-window.md)
+- [The import check requested superseded totals](import-check-stale-totals.md)
+- [A second snapshot counted replayed payments twice](import-during-replay.md)
+- [A refused file blocked the cut-over permanently](import-of-an-omitted-file.md)
+- [A file of the same name completed a failed import](import-of-equal-file-names.md)
+- [An application imported its own backup](import-of-own-backup.md)
+- [A recovery discarded an import that only a disk had](import-only-on-a-disk.md)
+- [An import after a restore's cut-over overtook the replay](import-overtakes-replay.md)
+- [A restore into another output omitted an earlier restore's imports](imports-of-a-successor.md)
+- [Incomplete backups were exported and restored](incomplete-backup.md)
+- [A fence could omit the IDs of an offline coordinator](incomplete-transaction-listing.md)
+- [A broker's start failed the listing of transactions](listing-during-broker-start.md)
+- [A killed import blocked the cut-over permanently](marker-of-a-killed-import.md)
+- [Repeated migration commands did not finish](migration-reruns.md)
+- [A mirror that ended before a takeover gave false duplicates](mirror-before-takeover.md)
+- [A mirror's import offset was unchecked](mirror-import-offset.md)
+- [A resized copy of the input was counted twice](old-backup-on-a-resized-copy.md)
+- [`--accept-different-results` also accepted missing results](one-option-accepted-two-losses.md)
+- [A backup replaced an opening balance of zero](opening-balance-of-zero.md)
+- [A restore did not compare the output of a reset application](output-of-a-reset-application.md)
+- [A restore passed with only some of the later imports](partly-repeated-imports.md)
+- [A paused old instance passed the fence](paused-old-producer.md)
+- [A new partition count replaced totals](repartition-replaced-totals.md)
+- [A cut-over skipped the checks of the replay after an abandoned import](replay-after-abandoned-import.md)
+- [A replay ran before the import that had advanced stream time](replay-before-import-time.md)
+- [An import overtook payments that were copied to a new input](replay-of-copied-payments.md)
+- [A reseed with some of the lost imports ended the refusal](reseed-with-some-lost-imports.md)
+- [`reset` of a replaced application gave no cause](reset-of-fenced-group.md)
+- [A reset took a paused worker for stopped](reset-of-paused-worker.md)
+- [A reset under running workers](reset-while-running.md)
+- [An outdated backup passed once its input was deleted](resize-with-deleted-input.md)
+- [A move to a new input omitted payments of the old one](resize-with-unread-input.md)
+- [A backup that was newer than Kafka's data lost results](restore-ahead-of-kafka.md)
+- [A restore's comparison passed wrong states, and refused an exact one](restore-comparison-gaps.md)
+- [A repeated import expired the backup's IDs before the replay](restore-import-expired-ids.md)
+- [An import after a restore erased payments](restore-lost-opening-balances.md)
+- [A backup could not be restored on a mirror](restore-on-a-mirror.md)
+- [A restore used added output partitions](restore-output-partitions.md)
+- [A paused worker wrote results after its application was restored](restore-paused-worker.md)
+- [A restore repeated the results after the group's offsets](restore-repeated-last-results.md)
+- [A restore's replay contradicted committed results](restore-replay-divergence.md)
+- [A restore shortened a window that had grown since the backup](restore-shortened-window.md)
+- [A restore advanced stream time](restore-stream-time.md)
+- [A restore refused the group of the exported application](restore-trailing-group.md)
+- [A restore repeated results in an output of two applications](restore-with-foreign-results.md)
+- [A restore passed the checks whose evidence was missing](restore-without-evidence.md)
+- [A restore left the exported application running](restore-without-fence.md)
+- [A restore without a group dropped accepted payments](restore-without-group.md)
+- [A resume repeated the results of a reset successor](resume-after-reset-successor.md)
+- [A resume finished a cut-over](resume-finished-cutover.md)
+- [A resumed import lost corrections](resumed-import-order.md)
+- [A restore with the ID of a reset successor omitted its imports](reused-id-of-a-successor.md)
+- [A resume lost an import that had reverted a total](reverted-total-of-a-reset-successor.md)
+- [A rewind on a mirror discarded an import](rewind-lost-import.md)
+- [A rewind removed an import that the mirror lacked](rewind-over-unmirrored-import.md)
+- [A recovery discarded a second lost import](second-lost-import.md)
+- [A second restore of one backup repeated results](second-restore.md)
+- [Shards of two applications passed as one backup](shards-of-two-applications.md)
+- [A lost topic let a replaced application run again](successor-after-lost-topic.md)
+- [A takeover ran without its fence](takeover-without-fence.md)
+- [An import succeeded without some rows](unapplied-import-rows.md)
+- [A takeover began beside a producer that it had not fenced](unidentified-old-producer.md)
+- [An unread handover started a recreated input](unread-handover-of-former-input.md)
+- [A backup of 0.2.0 was restored into a shorter window](window-of-version-1-backup.md)
+
+</details>
+
+## Snapshots, growth and deployment
+
+- [Snapshots: what counts, and what may be deleted](snapshots.md)
+- [More input partitions without more tasks](input-growth.md)
+- [Preflight, the chart and the autoscaling signal](deployment.md)
+
+<details><summary>Further entries</summary>
+
+
+</details>
+
+## Event time, stages and tables
+
+- [A declared graph and logical time replace the depths](logical-time.md)
+- [How promises and watermarks travel](watermark-transport.md)
+- [A call may use only what its operator has declared](declared-uses.md)
+- [Timers, windows and times to live](event-time.md)
+- [The DSL](dsl.md)
+- [A join used an earlier row after a compaction](compacted-rows.md)
+
+<details><summary>Further entries</summary>
+
+- [Abandoned stage records returned after an idle rollback](abandoned-stage-buffer-of-idle-task.md)
+- [Abandoned stage records returned](abandoned-stage-buffer.md)
+- [Chained windows missed an idle task's values](chained-windows.md)
+- [A dead letter had an internal header](dead-letter-source-header.md)
+- [Depth 1 passed the timers and windows that feed it](depth-0-handlers.md)
+- [A window's handler saw a time before its due time](depth-change-of-a-running-handler.md)
+- [Guessed depths after an upgrade or a new version](depth-from-lookups.md)
+- [The rollback of a stage changed the results of the other stages](drain-order.md)
+- [The rollback of a stage timed out with skewed or constant timestamps](drain-timeout.md)
+- [An independent source missed rows with its own timestamp](equal-timestamps-of-sources.md)
+- [A table kept rows whose tombstones had expired](expired-tombstones.md)
+- [A discarded record made its input's backlog late](filtered-outlier.md)
+- [A source's timer read a stale declared table](handler-reads-declared-table.md)
+- [Handlers saw the time of a later record](handler-time.md)
+- [A held input stalled all stages](held-input-stalled-stages.md)
+- [Timers on an idle partition](idle-timers.md)
+- [Records were late between stages](late-records-between-stages.md)
+- [An outage made repartitioned records late](late-repartitioned-records.md)
+- [Timers of feature level 2 fired early at level 3](level-2-timer-depth.md)
+- [A long first load of a table halted](long-first-table-load.md)
+- [A delayed merged input counted as idle](merged-input-order.md)
+- [Tables still kept deleted rows](more-missed-tombstones.md)
+- [Scans, timers, windows, joins and repartitioning](other-jobs.md)
+- [A priority input deadlocked with two independent sources](priority-source-deadlock.md)
+- [A raised stage was separated from the readers of its store](raised-stage-and-shared-store.md)
+- [A reload kept a deleted row that another topic also had](reload-of-several-topics.md)
+- [The rollback of an unused stage waits for "unread records"](rollback-of-an-unused-stage.md)
+- [The rollback of the only stage changed an unrelated join](rollback-of-the-only-stage.md)
+- [`recover skip` refused a record of a buffered stage](skip-in-buffered-stage.md)
+- [A buffered stage reordered one task's records](stage-buffer-ties.md)
+- [The CPU time of an ordered stage](stage-cpu.md)
+- [Records that pass one stage twice miss their windows](stage-cycle.md)
+- [A new version changed the depth of a stage](stage-depth-change.md)
+- [A stage sorted the records of one task](stage-emission-order.md)
+- [Upgrading and removing ordered stages](stage-migration.md)
+- [Uneven source tasks made records late behind a stage](stage-order.md)
+- [The rollback of a repartition stage dropped its records](stage-rollback.md)
+- [A stage with writers of two depths dropped records](stage-with-two-depths.md)
+- [An input runs ahead of a stage that shares its store](store-shared-by-depths.md)
+- [Calls read a reloaded table before it had all its rows](table-catch-up.md)
+- [A table's depth depended on the lookups so far](table-depth.md)
+- [A stage joined later rows in a job without expiry](table-join-behind-a-stage.md)
+- [A table overtook the records behind a discarded outlier](table-overtakes-outlier.md)
+- [A table's reload gave wrong joins](table-reload-position.md)
+- [A stage did not wait for a declared table at depth 0](table-that-feeds-a-stage.md)
+- [A table's rows of equal timestamp were visible too early](table-ties.md)
+- [A timer's record made a window's result late](timer-before-window-result.md)
+- [A merged source passed the stage records of its own transaction](transaction-across-depths.md)
+- [A trial call dropped a record by an earlier stream time](trial-call-reads-stream-time.md)
+- [A version without a buffered stage dropped the buffer](unread-stage-buffer.md)
+- [An untimed source joined an expired row](untimed-read-of-expired-row.md)
+- [An untimed stage did not wait for the same window of other tasks](untimed-stage-and-window-results.md)
+- [Another input expired the entries of an untimed input](untimed-store-time.md)
+- [A window's result had no fixed position in the next stage](window-results-in-a-stage.md)
+- [An added stage dropped records of a stage with writers of two depths](writer-depths-after-added-stage.md)
+
+</details>
+
+## Queries
+
+- [Queries](queries.md)
+
+<details><summary>Further entries</summary>
+
+- [`attest get` missed a merchant, or printed a part of its total](get-wrong-answers.md)
+- [A hanging query or dry run blocked its thread](hanging-read.md)
+- [HTTP clients could fill the heap, or block the liveness check](http-clients.md)
+- [An HTTP 400 named an exception object](http-encoding-error.md)
+- [Dropped idle peer connections failed queries](idle-peer-connections.md)
+- [A failed query reported "null"](null-failure-message.md)
+- [A query returned expired entries after a version added a stage](query-after-added-stage.md)
+- [A query read a store at the wrong depth after a version raised a source](query-after-raised-source.md)
+- [Queries missed the state of repartitioned keys](query-after-repartition.md)
+- [A query answered during a recovery's replay](query-during-replay.md)
+- [A query in Latin-1 was answered for another merchant](query-of-invalid-utf8.md)
+- [A query's input offsets included buffered stage records](query-offsets-of-buffered-stage.md)
+- [Concurrent queries stopped all processing](query-overload.md)
+- [A query stopped workers, and a failed loop did not](query-stopped-workers.md)
+- [A query missed live entries of a stage's store](query-time-behind-a-stage.md)
+- [A query that scanned a slow disk was never abandoned](scan-not-abandoned.md)
+
+</details>
+
+## Upgrades
+
+- [Feature levels and the agreed definition](upgrades.md)
+- [No tasks below feature level 3](old-releases.md)
+
+<details><summary>Further entries</summary>
+
+- [Absent workers stopped all tasks without a time limit](absent-majority.md)
+- [An absence decided an irreversible change](absent-workers.md)
+- [A deleted input of a rolled-back version halted the job](deleted-rolled-back-input.md)
+- [At feature level 1, a restart changed results](level-1-attributes.md)
+- [The rollback of an output's partitioning halted a healthy task](output-partitioning-rollback.md)
+- [A recreated input was skipped at feature level 1](recreated-input-at-level-1.md)
+
+</details>
+
+## Tests and their method
+
+- [The simulation](simulation.md)
+- [Generated damage and one oracle](generated-damage.md)
+- [A sequential specification as the oracle of event time](event-time-oracle.md)
+- [The load generator and the checker](checker.md)
+- [An independent check of the promises](fault-tests.md)
+- [Review of changed tests](changed-tests.md)
+
+<details><summary>Further entries</summary>
+
+- [The backlog test exhausted its own heap](backlog-test-heap.md)
+- [The chaos test forbade a documented halt](chaos-call-timeout.md)
+- [`attest check` failed a correct output with `LogAppendTime`](check-of-append-time.md)
+- [The churn test counted unreachable direct buffers](churn-test-direct-buffers.md)
+- [A broker pause ended a transactional load](load-after-failed-transaction.md)
+- [The manual contradicted itself](manual-contradictions.md)
+- [The simulated operator did not repeat a command after a repair](operator-after-repair.md)
+- [A closing proxy once gave no verdict](peer-proxy-listener.md)
+- [Two suspected stalls that were not reproduced](quota-and-lost-marker-leads.md)
+- [The testers' scripts for 0.2.0, run on 3f3cb590](reproduction-scripts.md)
+- [The real commit sequence in the simulation](simulated-producer.md)
+- [Three false positives of the simulation](simulation-false-positives.md)
+- [Six mutations survived, and the epoch test ended early](surviving-mutations.md)
+
+</details>
+
+## Measurements
+
+- [The full shape with 0.4.0](scale-of-0.4.md)
+- [What separate machines showed](scale.md)
+- [Measuring 0.2.0](cluster-runs.md)
+- [Finishing the benchmark series](benchmark.md)
+- [The first profile of the whole path, and how we benchmark](throughput.md)
+
+<details><summary>Further entries</summary>
+
+- [The first working version](first-working.md)
+- [Figures of format version 1](format-1-figures.md)
+- [Measuring format version 2](format-2-figures.md)
+- [Benchmarking thousands of partitions on one worker](many-partitions.md)
+
+</details>
