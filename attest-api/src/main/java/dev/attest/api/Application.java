@@ -1,7 +1,9 @@
 package dev.attest.api;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowsDryRuns see {@link ApplicationBuilder#allowDryRuns}
  * @param partitionCheck see {@link ApplicationBuilder#checkPartitioning}
  * @param maxIdleDelay see {@link ApplicationBuilder#advanceTimeWhenIdle}; null if only records advance stream time
+ * @param settings see {@link ApplicationBuilder#addSetting(String, String)}
  */
 public record Application(
         List<InputBinding<?, ?>> inputs,
@@ -29,7 +32,36 @@ public record Application(
         @Nullable PartitionCheckBinding<?> partitionCheck,
         List<QuerySpec<?, ?>> queries,
         @Nullable Duration maxIdleDelay,
-        EventTimeSpec eventTime) {
+        EventTimeSpec eventTime,
+        SortedMap<String, Setting> settings) {
+
+    /** Describes an application without settings. */
+    public Application(
+            List<InputBinding<?, ?>> inputs,
+            List<OutputBinding> outputs,
+            List<StoreSpec> stores,
+            List<TimerBinding<?>> timers,
+            List<WindowBinding<?, ?>> windows,
+            @Nullable String deadLetterTopic,
+            boolean allowsDryRuns,
+            @Nullable PartitionCheckBinding<?> partitionCheck,
+            List<QuerySpec<?, ?>> queries,
+            @Nullable Duration maxIdleDelay,
+            EventTimeSpec eventTime) {
+        this(
+                inputs,
+                outputs,
+                stores,
+                timers,
+                windows,
+                deadLetterTopic,
+                allowsDryRuns,
+                partitionCheck,
+                queries,
+                maxIdleDelay,
+                eventTime,
+                Collections.emptySortedMap());
+    }
 
     /** Describes an application with the {@linkplain EventTimeSpec#DEFAULT default} order. */
     public Application(

@@ -1,12 +1,16 @@
 package dev.attest.api;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -28,6 +32,7 @@ public final class ApplicationBuilder {
     private final Map<Topic<?, ?>, List<Resource>> inputUses = new HashMap<>();
     private final Map<String, List<Resource>> handlerUses = new HashMap<>();
     private final Map<Topic<?, ?>, Duration> feedbackDelays = new HashMap<>();
+    private final SortedMap<String, Setting> settings = new TreeMap<>();
     private @Nullable Supplier<List<Resource>> lastCallerUses;
     private @Nullable String deadLetterTopic;
     private Application.@Nullable PartitionCheckBinding<?> partitionCheck;
@@ -230,6 +235,29 @@ public final class ApplicationBuilder {
         return this;
     }
 
+    /**
+     * Declares a value on which the results depend, such as an option of a parser. The workers agree on it, and each commit records
+     * it. A worker with another value is refused, so that a replay never applies one.
+     */
+    public ApplicationBuilder addSetting(String name, String value) {
+        return addSetting(name, value, Instant.EPOCH);
+    }
+
+    /**
+     * Like {@link #addSetting(String, String)}, for a value that the processors apply only once {@linkplain
+     * TaskContext#getStreamTimeMs stream time} has reached {@code start}. Until then, a deployment may add, change or remove it.
+     */
+    public ApplicationBuilder addSetting(String name, String value, Instant start) {
+        Arguments.checkName("setting", name);
+        if (start.isBefore(Instant.EPOCH) || start.isAfter(Instant.ofEpochMilli(Long.MAX_VALUE))) {
+            throw new IllegalArgumentException(
+                    "setting " + name + " starts at " + start + "; expected a non-negative Kafka timestamp");
+        }
+        addDeclaration("setting " + name);
+        settings.put(name, new Setting(value, start.toEpochMilli()));
+        return this;
+    }
+
     /** Adds a query for {@link dev.attest.RunningWorker#runQuery}. */
     public ApplicationBuilder addQuery(QuerySpec<?, ?> spec) {
         addDeclaration("query " + spec.name());
@@ -280,7 +308,8 @@ public final class ApplicationBuilder {
                         copyUses(handlerUses),
                         Map.copyOf(feedbackDelays),
                         maxDelay,
-                        requiresDeterminism));
+                        requiresDeterminism),
+                Collections.unmodifiableSortedMap(new TreeMap<>(settings)));
         checkOrder(application);
         return application;
     }

@@ -57,6 +57,9 @@ public interface TaskContext {
     /** Returns this task's share of a windowed set. */
     <K, M> WindowedSet<K, M> getWindowedSet(WindowedSetSpec<K, M> spec);
 
+    /** Returns a metric. It needs no declaration, and can also be looked up during a call. */
+    Counter getCounter(CounterSpec spec);
+
     /** Returns this task's timers. */
     <K> Timers<K> getTimers(TimerSpec<K> spec);
 

@@ -1,5 +1,6 @@
 package dev.attest.payments;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of parsing one input value. */
@@ -37,4 +38,7 @@ sealed interface ParsedValue {
 
     /** @param reason printable ASCII that needs no JSON escaping */
     record Invalid(String reason) implements ParsedValue {}
+
+    /** A value that is {@code content}, a payment or not, if all its {@code formats} are accepted, and otherwise {@code plain}. */
+    record Formatted(Set<InputFormat> formats, ParsedValue content, Invalid plain) implements ParsedValue {}
 }

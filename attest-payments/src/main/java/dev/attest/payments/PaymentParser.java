@@ -8,9 +8,11 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.attest.api.SliceDeserializer;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Set;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,13 @@ final class PaymentParser {
                 }
             });
 
+    static final ParsedValue.Invalid NOT_UTF_8 = new ParsedValue.Invalid("value is not valid UTF-8");
+    static final ParsedValue.Invalid NOT_JSON = new ParsedValue.Invalid("value is not valid JSON");
+
+    /** From here on, a double can have rounded an amount. */
+    private static final long MIN_INEXACT_DOUBLE = 1L << 53;
+
+    private static final int MAX_DOUBLE_LENGTH = 32;
     private static final int MAX_VALUE_BYTES = 1 << 20;
     private static final int MAX_NESTING_DEPTH = 64;
     private static final int MAX_AMOUNT_LENGTH = 20;
@@ -49,33 +58,58 @@ final class PaymentParser {
                 .build();
     }
 
+    /** Receives the formats that the fields need. If it is null, they must be plain. */
+    private final @Nullable Set<InputFormat> formats;
+
     private byte @Nullable [] id;
     private @Nullable Long amountMinor;
     private byte @Nullable [] currency;
 
-    private PaymentParser() {}
+    private PaymentParser(@Nullable Set<InputFormat> formats) {
+        this.formats = formats;
+    }
 
     static ParsedValue parseValue(byte[] array, int start, int end) {
         if (end - start > MAX_VALUE_BYTES) {
             return new ParsedValue.Invalid("value has " + (end - start) + " bytes; the limit is " + MAX_VALUE_BYTES);
         }
         ParsedValue payment = PlainPaymentScanner.scanValue(array, start, end);
-        return payment != null ? payment : parseWithJackson(Arrays.copyOfRange(array, start, end));
+        if (payment != null) {
+            return payment;
+        }
+        return FormatParser.hasPrefix(array, start, end)
+                ? FormatParser.parsePrefixed(array, start, end)
+                : parseWithJackson(Arrays.copyOfRange(array, start, end));
     }
 
     static ParsedValue parseWithJackson(byte[] value) {
-        // Jackson's byte parser would accept UTF-16 and overlong UTF-8 sequences.
-        CharBuffer text = Identifiers.decodeUtf8(value);
+        CharBuffer text = decodeText(value);
         if (text == null) {
-            return new ParsedValue.Invalid("value is not valid UTF-8");
+            return NOT_UTF_8;
         }
-        int start = text.length() > 0 && text.get(0) == '\uFEFF' ? 1 : 0;
-        try (JsonParser parser = Json.FACTORY.createParser(text.array(), start, text.length() - start)) {
-            return new PaymentParser().parseObject(parser);
+        ParsedValue plain = parseText(text, null);
+        return plain instanceof ParsedValue.Invalid invalid ? FormatParser.parseUnprefixed(text, invalid) : plain;
+    }
+
+    /** Removes a byte order mark, and returns null for malformed UTF-8, some of which Jackson's byte parser would accept. */
+    static @Nullable CharBuffer decodeText(byte[] value) {
+        CharBuffer text = Identifiers.decodeUtf8(value);
+        return text != null && text.length() > 0 && text.get(0) == '\uFEFF' ? text.slice(1, text.length() - 1) : text;
+    }
+
+    /** The parser's character offsets are indexes of {@code text}. */
+    static JsonParser createParser(CharBuffer text) throws IOException {
+        return Json.FACTORY.createParser(text.array(), text.arrayOffset(), text.length());
+    }
+
+    /** Adds the formats of the fields to {@code formats}, or requires plain fields if that is null. */
+    static ParsedValue parseText(CharBuffer text, @Nullable Set<InputFormat> formats) {
+        try (JsonParser parser = createParser(text)) {
+            return new PaymentParser(formats).parseObject(parser);
         } catch (StreamConstraintsException e) {
             return new ParsedValue.Invalid("value has more than " + MAX_NESTING_DEPTH + " levels of nesting");
         } catch (IOException e) {
-            return new ParsedValue.Invalid("value is not valid JSON");
+            return NOT_JSON;
         }
     }
 
@@ -85,7 +119,7 @@ final class PaymentParser {
         }
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
-            String problem = readField(name, parser);
+            String problem = readField(resolveName(name), parser);
             if (problem != null) {
                 return new ParsedValue.Invalid(name + " " + problem);
             }
@@ -116,7 +150,7 @@ final class PaymentParser {
                 if (amountMinor != null) {
                     return "is repeated";
                 }
-                amountMinor = isLong(parser) ? parser.getLongValue() : null;
+                amountMinor = readAmount(parser);
                 return amountMinor == null ? "must be an integer in the signed 64-bit range" : null;
             }
             case "currency" -> {
@@ -131,6 +165,46 @@ final class PaymentParser {
                 return null;
             }
         }
+    }
+
+    private String resolveName(String name) {
+        if (formats == null || !(name.equals("paymentId") || name.equals("amountMinor"))) {
+            return name;
+        }
+        formats.add(InputFormat.PROTOBUF_JSON);
+        return name.equals("paymentId") ? "payment_id" : "amount_minor";
+    }
+
+    private @Nullable Long readAmount(JsonParser parser) throws IOException {
+        if (isLong(parser)) {
+            return parser.getLongValue();
+        }
+        if (formats == null || parser.getTextLength() > MAX_DOUBLE_LENGTH) {
+            return null;
+        }
+        try {
+            if (parser.currentToken() == JsonToken.VALUE_STRING) {
+                long amount = Long.parseLong(parser.getText());
+                // parseLong() also accepts a plus sign, leading zeros and the digits of other scripts.
+                return Long.toString(amount).equals(parser.getText())
+                        ? addFormat(formats, InputFormat.PROTOBUF_JSON, amount)
+                        : null;
+            }
+            if (parser.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
+                long amount = new BigDecimal(parser.getText()).longValueExact();
+                return amount > -MIN_INEXACT_DOUBLE && amount < MIN_INEXACT_DOUBLE
+                        ? addFormat(formats, InputFormat.INTEGRAL_DOUBLE, amount)
+                        : null;
+            }
+            return null;
+        } catch (NumberFormatException | ArithmeticException e) {
+            return null;
+        }
+    }
+
+    private static long addFormat(Set<InputFormat> formats, InputFormat format, long amount) {
+        formats.add(format);
+        return amount;
     }
 
     private static boolean isLong(JsonParser parser) throws IOException {

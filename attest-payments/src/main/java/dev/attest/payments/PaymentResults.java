@@ -75,9 +75,11 @@ public final class PaymentResults {
         return totalIndex < 0 || endIndex < 0 ? new byte[0] : Arrays.copyOfRange(result, totalIndex, endIndex);
     }
 
-    /** Returns the payment ID of an input's {@code value} with the escapes that its result has, or null if it is invalid. */
+    /** Returns the payment ID of an input's {@code value} with the escapes that its result has, or null if no format makes it valid. */
     public static @Nullable String parsePaymentId(byte[] value) {
-        return PaymentParser.parseValue(value, 0, value.length) instanceof ParsedValue.Payment payment
+        ParsedValue parsed = PaymentParser.parseValue(value, 0, value.length);
+        return (parsed instanceof ParsedValue.Formatted formatted ? formatted.content() : parsed)
+                        instanceof ParsedValue.Payment payment
                 ? new String(payment.escapedId, StandardCharsets.UTF_8)
                 : null;
     }

@@ -1,6 +1,7 @@
 package dev.attest.payments;
 
 import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.CommittedState;
 import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
@@ -54,14 +55,26 @@ public final class Payments {
     /** If {@code awaitsHandover}, a new task reads no payment before an {@linkplain ImportBatch#addHandover import} starts it. */
     public static Application createApplication(
             String inputTopic, String outputTopic, Duration window, Partitioner partitioner, boolean awaitsHandover) {
+        return createApplication(inputTopic, outputTopic, window, partitioner, awaitsHandover, InputFormats.PLAIN);
+    }
+
+    /** Describes the job for producers that also write {@code formats}. */
+    public static Application createApplication(
+            String inputTopic,
+            String outputTopic,
+            Duration window,
+            Partitioner partitioner,
+            boolean awaitsHandover,
+            InputFormats formats) {
         if (inputTopic.equals(outputTopic)) {
             throw new IllegalArgumentException("the input and the output are the same topic, " + inputTopic);
         }
         var payments = Topic.of(inputTopic, Serdes.ByteArray(), PaymentParser.SERDE);
         var results = Topic.of(outputTopic, Serdes.ByteArray(), Serdes.ByteArray());
         var seenIds = WindowedSetSpec.of("seen-ids", Serdes.ByteArray(), Serdes.ByteArray(), window);
-        return Application.builder()
-                .addStore(seenIds)
+        ApplicationBuilder builder = Application.builder();
+        formats.addSettings(builder);
+        return builder.addStore(seenIds)
                 .addStore(TOTALS)
                 .addStore(IMPORTED_TOTALS)
                 .addUncompactedOutput(results, Partitioning.SAME_AS_INPUT)
@@ -70,6 +83,7 @@ public final class Payments {
                         awaitsHandover ? InputMode.HELD : InputMode.MERGED,
                         task -> new PaymentProcessor(
                                 task,
+                                formats,
                                 new SeenIds(task, seenIds),
                                 partition -> new ResultOutput(
                                         task,

@@ -171,6 +171,7 @@ class PaymentParserTest {
                     Long.toString(payment.amountMinor),
                     new String(payment.currency, UTF_8));
         }
-        return ((ParsedValue.Invalid) value).reason();
+        return (value instanceof ParsedValue.Formatted formatted ? formatted.plain() : (ParsedValue.Invalid) value)
+                .reason();
     }
 }

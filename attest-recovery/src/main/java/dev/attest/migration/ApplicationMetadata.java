@@ -7,7 +7,6 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
-import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.StoreDefinition;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,14 +23,7 @@ record ApplicationMetadata(ControlView control) {
         if (cluster.findTopic(partition.topic()).isEmpty()) {
             throw new IllegalStateException("Topic " + partition.topic() + " does not exist. Follow docs/runbook.md");
         }
-        BlockingScheduling scheduling = cluster.getScheduling();
-        try (ControlReader control = new ControlReader(log, partition, scheduling)) {
-            scheduling.waitUntil("the end of " + partition, () -> {
-                control.poll(task -> {});
-                return control.isCaughtUp() || control.getFault() != null;
-            });
-            return new ApplicationMetadata(control);
-        }
+        return new ApplicationMetadata(ControlReader.readToEnd(log, partition, cluster.getScheduling()));
     }
 
     /** The checks of an import would pass for a topic that the application does not read. */

@@ -19,6 +19,7 @@ import dev.attest.control.ControlRecord.Proposal;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlRecord.SnapshotRequest;
 import dev.attest.control.ControlRecord.TaskProducers;
+import dev.attest.program.AppliedSettings;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.store.CommitHash;
@@ -96,6 +97,9 @@ public final class ControlCodec {
     private static final RecordCodec<ControlRecord.ConfirmedPosition> POSITION_CODEC =
             new RecordCodec<>(ControlRecord.ConfirmedPosition.class);
     private static final RecordCodec<SnapshotRequest> SNAPSHOT_REQUEST_CODEC = new RecordCodec<>(SnapshotRequest.class);
+
+    private static final TaggedFields.Tag DEFINITION_SETTINGS = TaggedFields.Tag.createOptional(1);
+    private static final RecordCodec<AppliedSettings> SETTINGS_CODEC = new RecordCodec<>(AppliedSettings.class);
 
     private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
 
@@ -293,6 +297,10 @@ public final class ControlCodec {
                 topic -> writer.writeString(topic.getKey()).writeEnum(topic.getValue()));
         writeStores(writer, definition.stores());
         writer.writeEnum(definition.partitioner());
+        if (!definition.settings().equals(AppliedSettings.NONE)) {
+            writer.writeTagged(
+                    DEFINITION_SETTINGS, field -> field.writeBytes(SETTINGS_CODEC.encode(definition.settings())));
+        }
     }
 
     private static void writeStores(WireWriter writer, SortedMap<String, StoreDefinition> stores) {
@@ -425,6 +433,13 @@ public final class ControlCodec {
                     reader.readTagged(PLACEMENT_TARGET, field -> field.readList(field::readWorker))
                             .orElse(List.of()));
         }
+        if (record instanceof Member member) {
+            return new Member(
+                    member.worker(), member.name(), member.maxLevel(), addTaggedFields(member.definition(), reader));
+        }
+        if (record instanceof Proposal proposal) {
+            return new Proposal(proposal.epoch(), proposal.nonce(), addTaggedFields(proposal.definition(), reader));
+        }
         if (record instanceof PartitionerRevocation revocation) {
             return new PartitionerRevocation(
                     revocation.partition(),
@@ -460,7 +475,14 @@ public final class ControlCodec {
         return new Definition(
                 readMap(reader, name -> reader.readEnum(Definition.TopicRole.class)),
                 readStores(reader),
-                reader.readEnum(Partitioner.class));
+                reader.readEnum(Partitioner.class),
+                AppliedSettings.NONE);
+    }
+
+    private static Definition addTaggedFields(Definition definition, WireReader reader) {
+        return definition.withSettings(
+                reader.readTagged(DEFINITION_SETTINGS, field -> SETTINGS_CODEC.decode(field.readBytes()))
+                        .orElse(AppliedSettings.NONE));
     }
 
     private static SortedMap<String, StoreDefinition> readStores(WireReader reader) {

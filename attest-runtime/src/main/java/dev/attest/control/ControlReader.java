@@ -8,6 +8,7 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.runtime.Backoff;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
@@ -56,6 +57,17 @@ public final class ControlReader implements ControlView, AutoCloseable {
         reader = log.openReader(LogReader.Purpose.CONTROL);
         lastBatchMs = scheduling.getNowMs();
         cursor = openCursor();
+    }
+
+    /** Blocks until it has read {@code partition} to its end, or to a fault. */
+    public static ControlView readToEnd(Log log, TopicPartition partition, BlockingScheduling scheduling) {
+        try (ControlReader control = new ControlReader(log, partition, scheduling)) {
+            scheduling.waitUntil("the end of " + partition, () -> {
+                control.poll(task -> {});
+                return control.isCaughtUp() || control.getFault() != null;
+            });
+            return control;
+        }
     }
 
     private Cursor openCursor() {

@@ -2,6 +2,8 @@ package dev.attest.control;
 
 import dev.attest.api.Partitioner;
 import dev.attest.log.Topics;
+import dev.attest.program.AppliedSettings;
+import dev.attest.program.Program;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.Set;
@@ -11,9 +13,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
-/** What an application's workers must agree on: each topic's role, the stores with their windows, and the partitioner. */
+/** What an application's workers must agree on: each topic's role, the stores with their windows, the partitioner and the settings. */
 public record Definition(
-        SortedMap<String, TopicRole> topics, SortedMap<String, StoreDefinition> stores, Partitioner partitioner) {
+        SortedMap<String, TopicRole> topics,
+        SortedMap<String, StoreDefinition> stores,
+        Partitioner partitioner,
+        AppliedSettings settings) {
     /** What the tasks do with a topic. A dead-letter topic is an output. */
     public enum TopicRole {
         INPUT("input"),
@@ -31,7 +36,13 @@ public record Definition(
         }
     }
 
-    /** Describes an application that does not check its partitioning. */
+    public static Definition fromProgram(Program program) {
+        return create(program.getTopics(), program.getStores())
+                .withPartitioner(program.getPartitioner())
+                .withSettings(program.getSettings());
+    }
+
+    /** Describes an application that does not check its partitioning, and has no settings. */
     public static Definition create(Topics topics, List<StoreDefinition> stores) {
         SortedMap<String, TopicRole> roles = new TreeMap<>();
         topics.inputs().forEach(topic -> roles.put(topic, TopicRole.INPUT));
@@ -40,11 +51,15 @@ public record Definition(
                         topic, topics.inputs().contains(topic) ? TopicRole.INPUT_AND_OUTPUT : TopicRole.OUTPUT));
         SortedMap<String, StoreDefinition> storesByName = new TreeMap<>();
         stores.forEach(store -> storesByName.put(store.name(), store));
-        return new Definition(roles, storesByName, Partitioner.ANY);
+        return new Definition(roles, storesByName, Partitioner.ANY, AppliedSettings.NONE);
     }
 
     public Definition withPartitioner(Partitioner value) {
-        return new Definition(topics, stores, value);
+        return new Definition(topics, stores, value, settings);
+    }
+
+    public Definition withSettings(AppliedSettings value) {
+        return new Definition(topics, stores, partitioner, value);
     }
 
     /**
@@ -52,7 +67,9 @@ public record Definition(
      * other workers. It may have other outputs.
      */
     boolean canRunUnder(Definition agreed) {
-        return partitioner == agreed.partitioner && removeOutputs().hasSameParts(agreed.removeOutputs());
+        return partitioner == agreed.partitioner
+                && settings.equals(agreed.settings)
+                && removeOutputs().hasSameParts(agreed.removeOutputs());
     }
 
     private Definition removeOutputs() {
@@ -89,7 +106,7 @@ public record Definition(
         return first.stores.values().stream().anyMatch(store -> second.hasStore(store) && !hasStore(store));
     }
 
-    /** Returns whether the two differ at most in their windows and partitioners. */
+    /** Returns whether the two differ at most in their windows, partitioners and settings. */
     boolean hasSameParts(Definition other) {
         return listParts().equals(other.listParts());
     }
@@ -117,12 +134,13 @@ public record Definition(
         if (partitioner != previous.partitioner) {
             changes.add("changes the partitioner from " + previous.partitioner + " to " + partitioner);
         }
+        settings.describeChanges(previous.settings).forEach(changes::add);
         return changes.isEmpty() ? "changes nothing" : String.join(", ", changes);
     }
 
     /** Returns the part of this definition that has the given names. */
     Definition retainParts(Set<String> topicNames, Set<String> storeNames) {
-        Definition part = new Definition(new TreeMap<>(topics), new TreeMap<>(stores), partitioner);
+        Definition part = new Definition(new TreeMap<>(topics), new TreeMap<>(stores), partitioner, settings);
         part.topics.keySet().retainAll(topicNames);
         part.stores.keySet().retainAll(storeNames);
         return part;
@@ -133,7 +151,7 @@ public record Definition(
         SortedMap<String, StoreDefinition> changed = new TreeMap<>();
         stores.forEach((name, store) ->
                 changed.put(name, new StoreDefinition(name, store.kind(), computeSeconds.applyAsLong(store))));
-        return new Definition(topics, changed, partitioner);
+        return new Definition(topics, changed, partitioner, settings);
     }
 
     private SortedSet<String> listParts() {

@@ -6,6 +6,7 @@ import dev.attest.control.ControlRecord.Identity;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.program.AppliedSettings;
 import dev.attest.program.Program;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
@@ -120,6 +121,7 @@ final class IdentityRegistration implements AutoCloseable {
         close();
         if (!isChecked) {
             checkDefinition(agreement);
+            checkSettings(agreement);
             isChecked = true;
         }
         if (registered == null) {
@@ -253,6 +255,24 @@ final class IdentityRegistration implements AutoCloseable {
                 .filter(store ->
                         store.windowSeconds() < agreement.getDefinition().getWindowSeconds(store))
                 .forEach(store -> shortenedStores.add(store.name()));
+    }
+
+    /**
+     * Spares the tasks a halt; they check their own stream times. The agreed settings can be the wrong ones, as after the
+     * loss of the control topic, so they bind only until an operator has removed their workers.
+     */
+    private void checkSettings(Agreement agreement) {
+        AppliedSettings agreed = agreement.getDefinition().settings();
+        String conflict = own.settings().findConflict(agreed, context.clock().getEpochMs());
+        if (conflict != null
+                && control.getRoster().listDefinitions().stream()
+                        .map(Definition::settings)
+                        .anyMatch(agreed::equals)) {
+            throw new ConfigurationException("Cannot join application '" + topics.applicationId() + "': this worker "
+                    + conflict
+                    + ", so a replay would give other results. A setting can change only before its start time. Restore it, give a new one a"
+                    + " start time after the deployment, or run 'attest reset' to process all input again");
+        }
     }
 
     private void checkWindow(StoreDefinition store, String storedName) {

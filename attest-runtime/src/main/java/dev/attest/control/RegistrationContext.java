@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.runtime.Clock;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.UUID;
@@ -25,8 +26,9 @@ public record RegistrationContext(
         Supplier<List<Integer>> localPartitions,
         FeatureLevel minLevel,
         BooleanSupplier olderWorkerCheck,
-        FirstStartOptions firstStart) {
-    /** Uses {@link FirstStartOptions#DEFAULT}. */
+        FirstStartOptions firstStart,
+        Clock clock) {
+    /** Uses {@link FirstStartOptions#DEFAULT} and the system's clock. */
     public RegistrationContext(
             ControlRecord.Member member,
             Supplier<UUID> nonces,
@@ -34,6 +36,14 @@ public record RegistrationContext(
             Supplier<List<Integer>> localPartitions,
             FeatureLevel minLevel,
             BooleanSupplier olderWorkerCheck) {
-        this(member, nonces, inputSearches, localPartitions, minLevel, olderWorkerCheck, FirstStartOptions.DEFAULT);
+        this(
+                member,
+                nonces,
+                inputSearches,
+                localPartitions,
+                minLevel,
+                olderWorkerCheck,
+                FirstStartOptions.DEFAULT,
+                Clock.SYSTEM);
     }
 }

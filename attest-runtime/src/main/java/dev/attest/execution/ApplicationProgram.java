@@ -8,6 +8,7 @@ import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
+import dev.attest.program.AppliedSettings;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
@@ -90,7 +91,8 @@ public final class ApplicationProgram implements Program {
                 application.partitionCheck(),
                 application.queries(),
                 application.maxIdleDelay(),
-                application.eventTime());
+                application.eventTime(),
+                application.settings());
         return new ApplicationProgram(retained, topics.applicationId()).withStores(stores);
     }
 
@@ -102,8 +104,15 @@ public final class ApplicationProgram implements Program {
     }
 
     @Override
+    public AppliedSettings getSettings() {
+        return new AppliedSettings(application.settings());
+    }
+
+    @Override
     public FeatureLevel getMinFeatureLevel() {
-        return application.hasOrderedStages() ? FeatureLevel.LEVEL_4 : FeatureLevel.MINIMUM;
+        return application.hasOrderedStages() || !application.settings().isEmpty()
+                ? FeatureLevel.LEVEL_4
+                : FeatureLevel.MINIMUM;
     }
 
     @Override

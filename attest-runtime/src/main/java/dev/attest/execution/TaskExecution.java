@@ -5,6 +5,7 @@ import dev.attest.api.InputMode;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
+import dev.attest.program.AppliedSettings;
 import dev.attest.program.CallTimeoutException;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.Execution;
@@ -296,9 +297,16 @@ final class TaskExecution implements Execution {
         if (hasStartedInReplay) {
             drainedProgress = ReplayOrder.clearFinished(drainedProgress);
         }
+        if (order != null) {
+            drainedProgress = new AppliedSettings(application.settings()).saveField(drainedProgress);
+        }
         slices.setUndrainedWork(false);
         inputs.forEach(input -> input.getQueue().markPosition());
-        return new Staged(scope.getOutputs().drainRecords(), drainedProgress, report);
+        return new Staged(
+                scope.getOutputs().drainRecords(),
+                drainedProgress,
+                report,
+                scope.getCounters().drainIncreases());
     }
 
     @Override
@@ -337,6 +345,7 @@ final class TaskExecution implements Execution {
     private CallOrder createOrder() {
         boolean isOrdered = hasStageBuffer && application.hasOrderedStages();
         checkBuffersAreRead(isOrdered);
+        new AppliedSettings(application.settings()).checkProgress(drainedProgress);
         if (scheduler == null) {
             scheduler = new Scheduler(application, scope, tables);
         }

@@ -1,6 +1,8 @@
 package dev.attest.execution;
 
 import dev.attest.api.Application;
+import dev.attest.api.Counter;
+import dev.attest.api.CounterSpec;
 import dev.attest.api.Handover;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
@@ -50,6 +52,7 @@ final class TaskScope implements TaskContext {
     private final InputLayout inputLayout;
     private final RecordTransaction transaction = new RecordTransaction();
     private final StagedOutputs outputs = new StagedOutputs(transaction);
+    private final StagedCounters counters = new StagedCounters(transaction);
     private final Map<String, KeyValueBuffer> entriesByName = new HashMap<>();
     private final Map<String, PendingMembers> membersByName = new HashMap<>();
     private final Map<String, Handover> handoversByName = new HashMap<>();
@@ -211,6 +214,15 @@ final class TaskScope implements TaskContext {
     public <K, V> WindowStore<K, V> getWindowStore(WindowSpec<K, V> spec) {
         recordLookup(spec);
         return stores.openWindowStore(spec, lateRecords);
+    }
+
+    @Override
+    public Counter getCounter(CounterSpec spec) {
+        return counters.getCounter(spec);
+    }
+
+    StagedCounters getCounters() {
+        return counters;
     }
 
     OutputPartitionCounts getOutputPartitionCounts() {

@@ -1,5 +1,6 @@
 package dev.attest.metrics;
 
+import dev.attest.api.CounterSpec;
 import dev.attest.commit.CommitPhase;
 import dev.attest.log.Traffic;
 import dev.attest.program.FailurePolicy;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -60,6 +62,8 @@ public final class WorkerMetrics implements WorkerListener {
     private final Map<Integer, List<Meter>> taskMeters = new ConcurrentHashMap<>();
     private final Set<Integer> wipedPartitions = ConcurrentHashMap.newKeySet();
     private final SnapshotMetrics snapshots;
+    private final Map<CounterSpec, Counter> jobCounters = new ConcurrentHashMap<>();
+    private volatile Consumer<Map<CounterSpec, Long>> counterObserver = increases -> {};
     private @Nullable Supplier<WorkerStatus> statusSource;
     private Map<Integer, CopyReport> copies = Map.of();
     private Map<String, Traffic> traffic = Map.of();
@@ -220,6 +224,23 @@ public final class WorkerMetrics implements WorkerListener {
     public void onRecordCounts(RecordCounts increase) {
         lateCount.increment((double) increase.lateCount());
         delayedCount.increment((double) increase.delayedCount());
+    }
+
+    /** Publishes the {@code expected} counters before their first increment, and passes all increases on to {@code observer}. */
+    public void observeCounters(List<CounterSpec> expected, Consumer<Map<CounterSpec, Long>> observer) {
+        expected.forEach(this::getJobCounter);
+        counterObserver = observer;
+    }
+
+    @Override
+    public void onCounterIncreases(Map<CounterSpec, Long> increases) {
+        increases.forEach((spec, increase) -> getJobCounter(spec).increment(increase.doubleValue()));
+        counterObserver.accept(increases);
+    }
+
+    private Counter getJobCounter(CounterSpec spec) {
+        return jobCounters.computeIfAbsent(
+                spec, absent -> registry.counter("attest.job." + spec.name(), spec.tagName(), spec.tagValue()));
     }
 
     @Override

@@ -1,10 +1,12 @@
 package dev.attest.program;
 
+import dev.attest.api.CounterSpec;
 import dev.attest.log.LogException;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreException;
 import java.util.Collection;
+import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,8 @@ public interface Execution extends AutoCloseable {
     record Staged(
             Collection<ProducerRecord<byte[], byte[]>> outputs,
             InputProgress progress,
-            @Nullable TimeReport report) {}
+            @Nullable TimeReport report,
+            Map<CounterSpec, Long> counterIncreases) {}
 
     /**
      * Processes a slice of the available input, about a millisecond of work, and returns whether it did any.

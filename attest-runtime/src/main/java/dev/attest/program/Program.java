@@ -55,6 +55,8 @@ public interface Program {
     /** Returns {@link Partitioner#ANY} if the application does not check its partitioning. */
     Partitioner getPartitioner();
 
+    AppliedSettings getSettings();
+
     /** Starts one task on verified state. Calls no user code. */
     Execution startExecution(ExecutionContext context);
 

@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.api.CounterSpec;
 import dev.attest.audit.ChainMonitor;
 import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.ChainCheck;
@@ -94,6 +95,7 @@ final class ActiveTask implements Participant {
     private long enlistedBytes;
     private long sealedBytes;
     private RecordCounts committedCounts;
+    private Map<CounterSpec, Long> sealedIncreases = Map.of();
 
     ActiveTask(
             VerifiedState state,
@@ -412,6 +414,7 @@ final class ActiveTask implements Participant {
                 FeatureLevel sealLevel = context.ownership().control().getFeatureLevel();
                 hasSealedTimeline = sealLevel.isAtLeast(FeatureLevel.LEVEL_4);
                 outputs = staged.outputs();
+                sealedIncreases = staged.counterIncreases();
                 watermarks.sealReport(staged.report());
                 record = buffer.seal(
                         claim.getSession().getId(),
@@ -487,6 +490,10 @@ final class ActiveTask implements Participant {
     }
 
     private void reportRecordCounts(RecordCounts counts) {
+        if (!sealedIncreases.isEmpty()) {
+            context.listener().onCounterIncreases(sealedIncreases);
+            sealedIncreases = Map.of();
+        }
         if (!counts.equals(committedCounts)) {
             context.listener()
                     .onRecordCounts(new RecordCounts(

@@ -1,8 +1,10 @@
 package dev.attest.task;
 
+import dev.attest.api.CounterSpec;
 import dev.attest.commit.CommitListener;
 import dev.attest.program.FailurePolicy;
 import dev.attest.program.RecordCounts;
+import java.util.Map;
 
 /** Receives a worker's events, on the thread that caused them. Implementations return quickly. */
 public interface WorkerListener extends CommitListener {
@@ -42,6 +44,9 @@ public interface WorkerListener extends CommitListener {
 
     /** Called after each step of a processing thread, with its duration divided by the number of those threads. */
     default void onBusyTime(long nanos) {}
+
+    /** Called after a commit whose calls have incremented counters. */
+    default void onCounterIncreases(Map<CounterSpec, Long> increases) {}
 
     /** Called for each failed attempt that leaves a record waiting. */
     default void onRecordFailure(int partition) {}

@@ -100,8 +100,7 @@ final class ControlLoop extends Loop {
         WorkerId worker = new WorkerId(environment.directory().getDirectoryId(), RandomIds.createId(random));
         notifier = new ControlNotifier(log, program.getTopics(), worker, control, this);
         OwnershipContext ownership = new OwnershipContext(worker, control, notifier.getWriter(), new Fencer(log));
-        Definition definition =
-                Definition.create(program.getTopics(), program.getStores()).withPartitioner(program.getPartitioner());
+        Definition definition = Definition.fromProgram(program);
         Member member = new Member(
                 worker, settings.workerName(), settings.maxFeatureLevel().getNumber(), definition);
         Supplier<UUID> nonces = () -> RandomIds.createId(random);
@@ -125,7 +124,8 @@ final class ControlLoop extends Loop {
                         environment.directory()::listPartitions,
                         minLevel,
                         olderWorkers::poll,
-                        environment.firstStart()));
+                        environment.firstStart(),
+                        environment.clock()));
         stageRemoval = new StageRemovalCheck(
                 control,
                 () -> monitor.getChangelog().getPartitionCount(),

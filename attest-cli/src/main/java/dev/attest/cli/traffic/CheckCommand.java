@@ -4,19 +4,28 @@ import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.KafkaScope;
+import dev.attest.control.Agreement;
+import dev.attest.control.ControlReader;
 import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.check.CheckSettings;
 import dev.attest.harness.check.Checker;
 import dev.attest.harness.check.WaitRecorder;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.load.PaymentSource;
+import dev.attest.log.Log;
 import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
+import dev.attest.payments.InputFormats;
+import dev.attest.runtime.BlockingScheduling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
@@ -95,11 +104,16 @@ public final class CheckCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         CheckSettings settings = createSettings();
         try (Admin admin = connection.connectAdmin()) {
-            String changelog = Topics.createInternal(connection.createConfig().getApplicationId())
-                    .getChangelog();
-            if (ClusterAdmin.getResult(admin.listTopics().names()).contains(changelog)) {
-                settings.setTaskCount(ClusterAdmin.getPartitionCount(admin, changelog));
+            Topics topics = Topics.createInternal(connection.createConfig().getApplicationId());
+            Set<String> names = ClusterAdmin.getResult(admin.listTopics().names());
+            if (names.contains(topics.getChangelog())) {
+                settings.setTaskCount(ClusterAdmin.getPartitionCount(admin, topics.getChangelog()));
             }
+            InputFormats formats = job.inputFormats != null
+                    ? InputFormats.parseList(job.inputFormats)
+                    : names.contains(topics.getControl().topic()) ? readAgreedFormats(topics) : InputFormats.PLAIN;
+            settings.setFormatStartTimes(formats.startTimes().entrySet().stream()
+                    .collect(Collectors.toMap(entry -> entry.getKey().getLabel(), Map.Entry::getValue)));
         }
         try (Checker checker = Checker.start(settings)) {
             CheckReport report =
@@ -113,6 +127,18 @@ public final class CheckCommand implements Callable<Integer> {
             }
             System.out.println(report);
             return report.isValid() ? Main.SUCCESS : Main.FAILURE;
+        }
+    }
+
+    private InputFormats readAgreedFormats(Topics topics) {
+        BlockingScheduling scheduling = new BlockingScheduling();
+        try (Log log = KafkaLog.connect(connection.createConfig(), topics.applicationId())) {
+            Agreement agreement = ControlReader.readToEnd(log, topics.getControl(), scheduling)
+                    .getAgreement();
+            return agreement == null || !agreement.getDefinition().isInput(job.inputTopic)
+                    ? InputFormats.PLAIN
+                    : InputFormats.fromSettings(
+                            agreement.getDefinition().settings().byName());
         }
     }
 

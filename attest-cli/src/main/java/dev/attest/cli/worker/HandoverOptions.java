@@ -10,7 +10,6 @@ import dev.attest.control.PatternResultFormat;
 import dev.attest.control.ResultFormat;
 import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
-import dev.attest.payments.Payments;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -69,12 +68,7 @@ final class HandoverOptions {
                 : GroupStart.checkGroup(connection, job.inputTopic, groupId, /* startsTasks= */ !awaitsCutover)
                         .orElse(null);
         RunningWorker worker = starter.apply(
-                Payments.createApplication(
-                        job.inputTopic,
-                        job.outputTopic,
-                        job.window,
-                        job.partitioner,
-                        groupStart != null || awaitsCutover),
+                job.createApplication(groupStart != null || awaitsCutover),
                 new PatternResultFormat(
                         PaymentResults.RESULT_PATTERN,
                         PaymentResults::parsePaymentId,

@@ -9,6 +9,7 @@ import dev.attest.config.AttestConfig;
 import dev.attest.control.ResultFormat;
 import dev.attest.metrics.WorkerHealth;
 import dev.attest.metrics.WorkerMetrics;
+import dev.attest.payments.ResultCounters;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -27,9 +28,11 @@ final class MonitoredWorker {
             Application application,
             AttestConfig config,
             HttpEndpoints endpoints,
-            @Nullable ResultFormat resultFormat) {
+            @Nullable ResultFormat resultFormat,
+            RejectionMonitor rejections) {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         WorkerMetrics metrics = new WorkerMetrics(registry);
+        metrics.observeCounters(ResultCounters.STATUSES, rejections::addIncreases);
         AtomicReference<RunningWorker> started = new AtomicReference<>();
         new JvmMemoryMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);

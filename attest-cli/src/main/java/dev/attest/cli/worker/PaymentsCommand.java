@@ -2,6 +2,7 @@ package dev.attest.cli.worker;
 
 import dev.attest.Attest;
 import dev.attest.RunningWorker;
+import dev.attest.api.CounterSpec;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.HttpEndpoints;
 import dev.attest.cli.HttpOptions;
@@ -11,6 +12,7 @@ import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.LocalPaths;
 import dev.attest.control.FirstStartOptions;
+import dev.attest.runtime.Clock;
 import dev.attest.task.WorkerListener;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -165,16 +168,27 @@ public final class PaymentsCommand implements Callable<Integer> {
         AttestConfig config = createConfig();
         HttpEndpoints endpoints = http.bindEndpoints();
         HttpEndpoints queries = queryPort == null ? null : new HttpEndpoints(queryHost, queryPort);
+        RejectionMonitor rejections =
+                new RejectionMonitor(Clock.SYSTEM, LoggerFactory.getLogger(RejectionMonitor.class)::warn);
         RunningWorker worker = handover.startWorker(
                 connection,
                 job,
                 (application, resultFormat) -> endpoints == null
-                        ? Attest.start(application, config, new WorkerListener() {}, resultFormat)
-                        : MonitoredWorker.startWorker(application, config, endpoints, resultFormat));
+                        ? Attest.start(application, config, createListener(rejections), resultFormat)
+                        : MonitoredWorker.startWorker(application, config, endpoints, resultFormat, rejections));
         if (queries != null) {
             queries.serveHandlers(Map.of("/totals", new TotalsEndpoint(worker)::handleRequest));
         }
         return worker;
+    }
+
+    private static WorkerListener createListener(RejectionMonitor rejections) {
+        return new WorkerListener() {
+            @Override
+            public void onCounterIncreases(Map<CounterSpec, Long> increases) {
+                rejections.addIncreases(increases);
+            }
+        };
     }
 
     /** Without halt, the JVM would exit with code 143 after SIGTERM. A failed {@code startup} keeps its own exit code. */

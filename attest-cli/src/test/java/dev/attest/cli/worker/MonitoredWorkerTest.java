@@ -9,6 +9,7 @@ import dev.attest.cli.HttpEndpoints;
 import dev.attest.config.AttestConfig;
 import dev.attest.harness.cluster.FreePorts;
 import dev.attest.log.LogException;
+import dev.attest.runtime.Clock;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -36,7 +37,8 @@ class MonitoredWorkerTest {
                 "admin.request.timeout.ms",
                 500));
         try (HttpEndpoints endpoints = new HttpEndpoints("127.0.0.1", 0)) {
-            assertThatThrownBy(() -> MonitoredWorker.startWorker(application, config, endpoints, null))
+            assertThatThrownBy(() -> MonitoredWorker.startWorker(
+                            application, config, endpoints, null, new RejectionMonitor(Clock.SYSTEM, warning -> {})))
                     .isInstanceOf(LogException.class);
             assertThat(fetchStatusCode(endpoints, "/live")).isEqualTo(200);
             assertThat(fetchStatusCode(endpoints, "/ready")).isEqualTo(503);

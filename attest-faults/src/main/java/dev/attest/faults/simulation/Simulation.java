@@ -169,6 +169,16 @@ public final class Simulation {
         return simulation;
     }
 
+    /** Creates a run of the payments job with input formats, of which one starts during the run. */
+    static Simulation createWithInputFormats(long seed) {
+        return new Simulation(
+                seed,
+                random -> drawAtLatestLevel(random, 1),
+                (random, drawn) -> createPayments(random, drawn)
+                        .enableInputFormats(Workload.START_TIME_MS + random.drawLogUniform(drawn.faultPeriodMs())),
+                null);
+    }
+
     private static Scenario drawAtLatestLevel(Scheduler random, int minTaskCount) {
         return Stream.generate(() -> Scenario.draw(random, minTaskCount))
                 .filter(drawn -> drawn.damage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)

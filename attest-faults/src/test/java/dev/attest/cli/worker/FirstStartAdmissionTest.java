@@ -21,6 +21,7 @@ import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.program.Program;
+import dev.attest.runtime.Clock;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.store.FeatureLevel;
@@ -292,7 +293,8 @@ class FirstStartAdmissionTest {
                             List::of,
                             FeatureLevel.MINIMUM,
                             () -> true,
-                            new FirstStartOptions(Set.of(sharingIds), resultFormat)));
+                            new FirstStartOptions(Set.of(sharingIds), resultFormat),
+                            Clock.SYSTEM));
         }
 
         @Override

@@ -3,6 +3,7 @@ package dev.attest.harness.check;
 import dev.attest.check.PartitioningModel;
 import dev.attest.harness.load.OpeningTotal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -20,6 +21,7 @@ public final class CheckSettings {
     BiPredicate<String, String> isPreloaded = (merchantId, paymentId) -> false;
     Function<String, @Nullable OpeningTotal> openingTotals = merchantId -> null;
     Map<Integer, Long> firstOffsets = Map.of();
+    Map<String, Instant> formatStartTimes = Map.of();
     int readerCount = 1;
     int taskCount;
     String partitioner = PartitioningModel.LEARNED;
@@ -47,6 +49,12 @@ public final class CheckSettings {
      */
     public CheckSettings setTaskCount(int taskCount) {
         this.taskCount = taskCount;
+        return this;
+    }
+
+    /** Sets the workers' {@code --input-format}: by name, the stream time from which a format is accepted. */
+    public CheckSettings setFormatStartTimes(Map<String, Instant> formatStartTimes) {
+        this.formatStartTimes = formatStartTimes;
         return this;
     }
 

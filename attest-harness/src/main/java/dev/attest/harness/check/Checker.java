@@ -202,10 +202,11 @@ public final class Checker implements AutoCloseable {
         var merchants = new AcceptedMerchants(settings.partitioner, taskCount);
         IntStream.range(0, taskCount).filter(settings.partitionFilter).forEach(index -> {
             PaymentModel model = new PaymentModel(
-                    settings.window,
-                    new PartitioningModel(settings.partitioner, index, taskCount),
-                    settings.isPreloaded,
-                    settings.openingTotals);
+                            settings.window,
+                            new PartitioningModel(settings.partitioner, index, taskCount),
+                            settings.isPreloaded,
+                            settings.openingTotals)
+                    .setFormatStartTimes(settings.formatStartTimes);
             tasks.put(index, new TaskChecker(index, taskCount, model, merchants, settings.firstOffsets));
         });
         if (tasks.isEmpty()) {

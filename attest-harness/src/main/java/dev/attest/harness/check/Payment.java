@@ -5,14 +5,21 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A valid input record. */
 record Payment(String merchantId, String paymentId, long amountMinor, String currency) {
+    private static final int PREFIX_LENGTH = 5;
+
     private static final int MAX_ID_BYTES = 256;
     private static final int MAX_VALUE_BYTES = 1 << 20;
     private static final JsonFactory JSON = JsonFactory.builder()
@@ -25,6 +32,11 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
 
     /** Returns null if the contract rejects the record as malformed. */
     static @Nullable Payment parse(byte @Nullable [] key, byte @Nullable [] value) {
+        return parse(key, value, Set.of());
+    }
+
+    /** Like {@link #parse(byte[], byte[])}, with the names of the accepted {@code formats}. */
+    static @Nullable Payment parse(byte @Nullable [] key, byte @Nullable [] value, Set<String> formats) {
         if (key == null
                 || value == null
                 || key.length == 0
@@ -33,16 +45,81 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
             return null;
         }
         try {
-            String text = decodeStrictly(value);
-            try (JsonParser parser = JSON.createParser(text.startsWith("\uFEFF") ? text.substring(1) : text)) {
-                return parseObject(decodeStrictly(key), parser);
+            boolean hasPrefix = formats.contains("schema-registry") && value.length > PREFIX_LENGTH && value[0] == 0;
+            String text = decodeStrictly(hasPrefix ? Arrays.copyOfRange(value, PREFIX_LENGTH, value.length) : value);
+            text = text.startsWith("\uFEFF") ? text.substring(1) : text;
+            String merchantId = decodeStrictly(key);
+            Payment plain = parseText(merchantId, text, Set.of());
+            if (plain != null || formats.isEmpty()) {
+                return plain;
             }
+            text = formats.contains("connect") ? unwrapEnvelope(text) : text;
+            text = formats.contains("json-string") ? unwrapString(text) : text;
+            plain = parseText(merchantId, text, Set.of());
+            return plain != null ? plain : parseText(merchantId, text, formats);
         } catch (IOException e) {
             return null;
         }
     }
 
-    private static @Nullable Payment parseObject(String merchantId, JsonParser parser) throws IOException {
+    /** Returns {@code text} itself if it is no envelope of Kafka Connect. */
+    private static String unwrapEnvelope(String text) throws IOException {
+        List<String> names = new ArrayList<>();
+        String payload = text;
+        try (JsonParser parser = JSON.createParser(text)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                return text;
+            }
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                names.add(name);
+                parser.nextToken();
+                long start = parser.currentTokenLocation().getCharOffset();
+                parser.skipChildren().finishToken();
+                payload = name.equals("payload")
+                        ? text.substring(
+                                (int) start, (int) parser.currentLocation().getCharOffset())
+                        : payload;
+            }
+            names.sort(null);
+            return parser.nextToken() == null && names.equals(List.of("payload", "schema")) ? payload : text;
+        }
+    }
+
+    /** Returns {@code text} itself if it is no JSON string. */
+    private static String unwrapString(String text) throws IOException {
+        try (JsonParser parser = JSON.createParser(text)) {
+            String content = parser.nextToken() == JsonToken.VALUE_STRING ? parser.getText() : null;
+            return content != null && parser.nextToken() == null ? content : text;
+        }
+    }
+
+    private static @Nullable Payment parseText(String merchantId, String text, Set<String> formats) {
+        try (JsonParser parser = JSON.createParser(text)) {
+            return parseObject(merchantId, parser, formats);
+        } catch (IOException | NumberFormatException | ArithmeticException e) {
+            return null;
+        }
+    }
+
+    private static @Nullable Long parseAmount(JsonParser parser, Set<String> formats) throws IOException {
+        return switch (parser.currentToken()) {
+            case VALUE_NUMBER_INT -> parser.getLongValue();
+            case VALUE_STRING ->
+                formats.contains("protobuf-json") && parser.getText().matches("0|-?[1-9][0-9]*")
+                        ? Long.valueOf(parser.getText())
+                        : null;
+            case VALUE_NUMBER_FLOAT ->
+                formats.contains("integral-double")
+                                && parser.getTextLength() <= 32
+                                && Math.abs(parser.getDoubleValue()) < 0x1p53
+                        ? new BigDecimal(parser.getText()).longValueExact()
+                        : null;
+            default -> null;
+        };
+    }
+
+    private static @Nullable Payment parseObject(String merchantId, JsonParser parser, Set<String> formats)
+            throws IOException {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
             return null;
         }
@@ -51,6 +128,13 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
         Long amountMinor = null;
         for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
             JsonToken token = parser.nextToken();
+            if (field.equals("paymentId") || field.equals("amountMinor")) {
+                if (formats.contains("protobuf-json")) {
+                    field = field.equals("paymentId") ? "payment_id" : "amount_minor";
+                } else if (!formats.isEmpty()) {
+                    return null;
+                }
+            }
             switch (field) {
                 case "payment_id" -> {
                     if (paymentId != null || token != JsonToken.VALUE_STRING) {
@@ -65,10 +149,10 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
                     currency = parser.getText();
                 }
                 case "amount_minor" -> {
-                    if (amountMinor != null || token != JsonToken.VALUE_NUMBER_INT) {
+                    amountMinor = amountMinor == null ? parseAmount(parser, formats) : null;
+                    if (amountMinor == null) {
                         return null;
                     }
-                    amountMinor = parser.getLongValue();
                 }
                 default -> parser.skipChildren();
             }

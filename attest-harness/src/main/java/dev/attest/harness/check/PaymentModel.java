@@ -3,7 +3,11 @@ package dev.attest.harness.check;
 import dev.attest.check.PartitioningModel;
 import dev.attest.harness.load.OpeningTotal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -29,6 +33,7 @@ public final class PaymentModel {
     /** Indexes 0 and 1 stay zero, for pairs without a payment. */
     private long[] totals = new long[16];
 
+    private Map<String, Instant> formatStartTimes = Map.of();
     private int totalsLength = 2;
     private long streamTimeMs;
 
@@ -47,22 +52,40 @@ public final class PaymentModel {
         this.openingTotals = openingTotals;
     }
 
-    /** What the model needs of an input record. {@code payment} is null if the record is invalid. */
+    /** What the model needs of an input record. {@code payment} is null if the record is no plain payment, and else {@code value} is. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Input(
             int partition,
             long offset,
             long timestamp,
             byte @Nullable [] key,
+            byte @Nullable [] value,
             @Nullable Payment payment) {
         Input(ConsumerRecord<byte[], byte[]> record) {
+            this(record, Payment.parse(record.key(), record.value()));
+        }
+
+        private Input(ConsumerRecord<byte[], byte[]> record, @Nullable Payment payment) {
             this(
                     record.partition(),
                     record.offset(),
                     record.timestamp(),
                     record.key(),
-                    Payment.parse(record.key(), record.value()));
+                    payment == null ? record.value() : null,
+                    payment);
         }
+    }
+
+    /** Sets, for the name of each accepted input format, the stream time from which it is accepted. */
+    public PaymentModel setFormatStartTimes(Map<String, Instant> startTimes) {
+        formatStartTimes = startTimes;
+        return this;
+    }
+
+    private @Nullable Payment parseFormatted(Input input) {
+        Set<String> formats = new HashSet<>(formatStartTimes.keySet());
+        formats.removeIf(format -> Instant.ofEpochMilli(streamTimeMs).isBefore(formatStartTimes.get(format)));
+        return formats.isEmpty() ? null : Payment.parse(input.key(), input.value(), formats);
     }
 
     /** Applies the task's next committed input and returns the result that the contract requires. {@code nowMs} stands for the brokers' clock. */
@@ -75,7 +98,7 @@ public final class PaymentModel {
         if (isTimestampValid) {
             streamTimeMs = Math.max(streamTimeMs, input.timestamp());
         }
-        Payment payment = input.payment();
+        Payment payment = input.payment() == null ? parseFormatted(input) : input.payment();
         byte[] merchant = input.key();
         if (payment == null || merchant == null) {
             return Result.createRejection(input.partition(), input.offset());

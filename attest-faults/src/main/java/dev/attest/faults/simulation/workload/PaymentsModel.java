@@ -204,7 +204,9 @@ final class PaymentsModel implements TaskModel {
         Total total = getTotals(payment.merchant()).getOrDefault(currency, new Total(0, 0));
         BigInteger sum = BigInteger.valueOf(total.totalMinor()).add(BigInteger.valueOf(payment.amountMinor()));
         boolean isDuplicate = isSeen(payment);
-        if (payment.isMalformed() || (!isDuplicate && sum.bitLength() >= Long.SIZE)) {
+        if (payment.isMalformed()
+                || streamTimeMs < payment.minTimeMs()
+                || (!isDuplicate && sum.bitLength() >= Long.SIZE)) {
             return "\"status\":\"rejected\",";
         }
         if (!isDuplicate) {

@@ -9,10 +9,12 @@ import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.ProducerRecords;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportContent;
+import dev.attest.payments.InputFormats;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The payments job under retries, late, future and missing timestamps, overflows and malformed values. */
 public final class PaymentsWorkload implements Workload {
-    /** One generated input. The record's only header is its index among the payments of its partition. */
-    record Payment(String merchant, String id, long amountMinor, String currency, boolean isMalformed) {}
+    /** One generated input. The record's only header is its index among the payments of its partition. Its format is accepted from stream time {@code minTimeMs} on. */
+    record Payment(
+            String merchant, String id, long amountMinor, String currency, boolean isMalformed, long minTimeMs) {}
 
     static final String INDEX_HEADER = "index";
     static final String OUTPUT_TOPIC = "totals";
@@ -57,6 +60,9 @@ public final class PaymentsWorkload implements Workload {
     private final Map<Integer, List<String>> importedMerchants = new HashMap<>();
     private @Nullable ResultFormat resultFormat;
     private int idCount;
+    /** 0 if all values are plain. */
+    private long prefixStartMs;
+
     private double implausibleTimestampChance = 0.005;
     private int outputPartitionCount;
 
@@ -84,6 +90,17 @@ public final class PaymentsWorkload implements Workload {
      */
     public PaymentsWorkload omitImplausibleTimestamps() {
         implausibleTimestampChance = 0;
+        return this;
+    }
+
+    /** Writes some values in Kafka Connect's envelope, and some with a prefix that is accepted from {@code startMs} on. */
+    public PaymentsWorkload enableInputFormats(long startMs) {
+        prefixStartMs = startMs;
+        InputFormats formats = InputFormats.parseList("connect,schema-registry@" + Instant.ofEpochMilli(startMs));
+        program = new ApplicationProgram(
+                Payments.createApplication(
+                        INPUT_TOPIC, OUTPUT_TOPIC, window, Partitioner.LEARNED, /* awaitsHandover= */ false, formats),
+                APPLICATION_ID);
         return this;
     }
 
@@ -123,6 +140,10 @@ public final class PaymentsWorkload implements Workload {
         Payment payment = drawPayment(partition, payments);
         String value = "{\"payment_id\":\"" + payment.id() + "\",\"amount_minor\":" + payment.amountMinor()
                 + (payment.isMalformed() ? "" : ",\"currency\":\"" + payment.currency() + "\"}");
+        if (prefixStartMs > 0 && payments.size() % 3 == 1) {
+            value = "{\"schema\":null,\"payload\":" + value + "}";
+        }
+        value = payment.minTimeMs() > 0 ? "\0\0\0\0\7" + value : value;
         long timestampMs = scheduler.drawChance(implausibleTimestampChance)
                 ? IMPLAUSIBLE_TIMESTAMPS_MS.get(payments.size() % IMPLAUSIBLE_TIMESTAMPS_MS.size())
                 : eventTimeMs - scheduler.drawLogUniform(2 * window.toMillis());
@@ -295,6 +316,12 @@ public final class PaymentsWorkload implements Workload {
         long amountMinor = scheduler.drawChance(0.02)
                 ? scheduler.getRandom().nextLong()
                 : scheduler.getRandom().nextLong(-1_000, 100_000);
-        return new Payment(merchant, id, amountMinor, scheduler.drawElement(CURRENCIES), scheduler.drawChance(0.02));
+        return new Payment(
+                merchant,
+                id,
+                amountMinor,
+                scheduler.drawElement(CURRENCIES),
+                scheduler.drawChance(0.02),
+                earlier.size() % 4 == 1 ? prefixStartMs : 0);
     }
 }

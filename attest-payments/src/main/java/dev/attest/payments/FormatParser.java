@@ -1,0 +1,93 @@
+package dev.attest.payments;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the {@link InputFormat}s of a value that is no plain payment. The outcome does not depend on the accepted formats, and each
+ * layer is first read as a plain payment, so a further format only turns rejections into payments.
+ */
+final class FormatParser {
+    private static final int PREFIX_LENGTH = 5;
+
+    private final Set<InputFormat> formats = EnumSet.noneOf(InputFormat.class);
+
+    private FormatParser() {}
+
+    static boolean hasPrefix(byte[] array, int start, int end) {
+        return end - start > PREFIX_LENGTH && array[start] == 0;
+    }
+
+    /** Requires {@link #hasPrefix}. */
+    static ParsedValue parsePrefixed(byte[] array, int start, int end) {
+        FormatParser parser = new FormatParser();
+        parser.formats.add(InputFormat.SCHEMA_REGISTRY);
+        ParsedValue content = PlainPaymentScanner.scanValue(array, start + PREFIX_LENGTH, end);
+        if (content == null) {
+            CharBuffer text = PaymentParser.decodeText(Arrays.copyOfRange(array, start + PREFIX_LENGTH, end));
+            content = text == null ? PaymentParser.NOT_UTF_8 : parser.parseLayer(text);
+        }
+        return new ParsedValue.Formatted(parser.formats, content, PaymentParser.NOT_JSON);
+    }
+
+    /** {@code plain} says why {@code text} is no plain payment. */
+    static ParsedValue parseUnprefixed(CharBuffer text, ParsedValue.Invalid plain) {
+        FormatParser parser = new FormatParser();
+        ParsedValue content = parser.parseInvalidLayer(text, plain);
+        return parser.formats.isEmpty() ? plain : new ParsedValue.Formatted(parser.formats, content, plain);
+    }
+
+    private ParsedValue parseLayer(CharBuffer text) {
+        ParsedValue plain = PaymentParser.parseText(text, null);
+        return plain instanceof ParsedValue.Invalid invalid ? parseInvalidLayer(text, invalid) : plain;
+    }
+
+    private ParsedValue parseInvalidLayer(CharBuffer text, ParsedValue.Invalid plain) {
+        CharBuffer content;
+        try (JsonParser parser = PaymentParser.createParser(text)) {
+            content = formats.contains(InputFormat.JSON_STRING) ? null : unwrapLayer(text, parser);
+        } catch (IOException e) {
+            return plain;
+        }
+        return content == null ? PaymentParser.parseText(text, formats) : parseLayer(content);
+    }
+
+    private @Nullable CharBuffer unwrapLayer(CharBuffer text, JsonParser parser) throws IOException {
+        JsonToken first = parser.nextToken();
+        boolean isString = first == JsonToken.VALUE_STRING;
+        CharBuffer content = isString
+                ? CharBuffer.wrap(parser.getText().toCharArray())
+                : first == JsonToken.START_OBJECT && !formats.contains(InputFormat.CONNECT)
+                        ? findPayload(text, parser)
+                        : null;
+        if (content == null || parser.nextToken() != null) {
+            return null;
+        }
+        formats.add(isString ? InputFormat.JSON_STRING : InputFormat.CONNECT);
+        return content;
+    }
+
+    private static @Nullable CharBuffer findPayload(CharBuffer text, JsonParser parser) throws IOException {
+        CharBuffer payload = null;
+        boolean hasSchema = false;
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            parser.nextToken();
+            int start = (int) parser.currentTokenLocation().getCharOffset();
+            parser.skipChildren().finishToken();
+            if (name.equals("schema") && !hasSchema) {
+                hasSchema = true;
+            } else if (name.equals("payload") && payload == null) {
+                payload = text.slice(start, (int) parser.currentLocation().getCharOffset() - start);
+            } else {
+                return null;
+            }
+        }
+        return hasSchema ? payload : null;
+    }
+}
