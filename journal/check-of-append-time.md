@@ -6,4 +6,4 @@ Found by an independent model tester.
 
 **Fix.** It compares only a timestamp that the producer has set.
 
-**Test.** `PartitionCheckerTest.acceptsTheTimestampThatTheBrokerHasSet`.
+**Test.** `TaskCheckerTest.acceptsTheTimestampThatTheBrokerHasSet`.

@@ -68,3 +68,7 @@ the learned partitioner, and a key that fits none is a bad record instead of new
 - The recovery first replayed each partition by itself. Generated damage showed that a replay then differs if another partition has lost its records.
   All are replayed, or none.
 - A cut-over could end while a partition that was added meanwhile stayed held. The command now compares the count, and starts again.
+
+## The merge during a cut-over
+
+Two of 40 seeds of `MigrationSimulationTest.backupOfAGrownInputIsRestoredExactly` gave a payment at the edge of its window the wrong status. The last part of a cut-over's replay reads no imports, and did that by skipping all gates of the `MergeGroup`. Those now include the gate that keeps a partition behind a sibling that only seems idle, so a record could overtake an older one and advance stream time. The replay now skips only the gates of priority inputs. Twelve seeds had passed, which was too few: a reordering by a few seconds changes a status only at the window's edge.

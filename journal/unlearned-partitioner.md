@@ -14,7 +14,7 @@ Found by an independent model tester.
 - A new application writes one seed for all tasks. Otherwise its first payments would wait for the last task to start.
 - A worker that names a contradicted hash is refused at its start. After a lost control topic the seeds come later, so the tasks check the name too.
 
-**Tests.** `CandidateSetTest`, `PartitioningTest`, and `PartitionCheckerTest` for `attest check`, which shared the mistake.
+**Tests.** `CandidateSetTest`, `PartitioningTest`, and `TaskCheckerTest` for `attest check`, which shared the mistake.
 
 **Wrong guess.** The simulation was expected to pass unchanged, but its merchants followed no hash. They now follow one of the three.
 

@@ -142,14 +142,14 @@ final class MergeGroup {
         if (isReplayActive()) {
             return Objects.requireNonNull(replayGate).admitFirstRecord(input);
         }
-        if (defersPriority) {
-            return input.getMode() != InputMode.PRIORITY;
+        if (defersPriority && input.getMode() == InputMode.PRIORITY) {
+            return false;
         }
         boolean isAdmitted = true;
         PendingAnswerException pending = null;
         for (PriorityGate gate : gates[index]) {
             try {
-                isAdmitted &= gate.admitFirstRecord();
+                isAdmitted &= (defersPriority && !gate.isMerged()) || gate.admitFirstRecord();
             } catch (PendingAnswerException e) {
                 // The other gates send their requests meanwhile.
                 pending = e;

@@ -43,6 +43,10 @@ final class PriorityGate {
         return Math.max(0, priorityInput.getQueue().getPosition().offset()) >= end;
     }
 
+    boolean isMerged() {
+        return isMerged;
+    }
+
     private boolean isActive() {
         return isMerged ? priorityInput.getQueue().isEmpty() : priorityInput.hasPriority();
     }

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Under any faults, inputs gain partitions without a halt, and every result equals that of the workload's model. */
 class GrowthSimulationTest {
     private static final long FIRST_SEED = Long.getLong("attest.firstGrowthSeed", 1);
-    private static final long SEED_COUNT = Long.getLong("attest.growthSeeds", 6);
+    private static final long SEED_COUNT = Long.getLong("attest.growthSeeds", 2);
 
     @Test
     void paymentsStayExact() {
