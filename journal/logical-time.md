@@ -43,3 +43,7 @@ The other finding was the oracle's: such a successor runs at the time of the las
 ## Why `requireDeterminism` is off by default
 
 It turns a record that arrives later than `maxDelay` into a halt. No default delay bounds every producer, so it would stop healthy jobs: with timestamps up to 3 s old and the default delay of 0, a model tester's run had 633 late records instead of 358, and would have halted at the first. Without the switch each record is still processed once, and a metric counts the delayed ones.
+
+## A floor that no commit had
+
+One random job gave another result in the test driver than under faults. Its source shared an operator with its only stage, so its floor changed no promise, and nothing caused a commit. A crash then lost the floor, and a late record ran at its own time. No committed call had used that floor, and the record was beyond the maximum delay, so both results were permitted. But a crash of an idle job changed a result needlessly. A raised floor now causes a commit (`CommittedFloorTest`). In other jobs a promise already did.

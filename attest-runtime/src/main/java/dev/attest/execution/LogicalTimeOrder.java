@@ -132,6 +132,12 @@ final class LogicalTimeOrder implements CallOrder {
         floors.awaitIdleTime(callers.all);
         floors.requestFloors(progress.getStopTime());
         progress.raiseHighestTime(floors.getAwaitedTime());
+        for (SourceCaller source : callers.sources) {
+            // A floor need not change a promise, and a crash must not undo it.
+            if (source.pollRaisedFloor()) {
+                slices.setUndrainedWork(true);
+            }
+        }
         if (!slices.hasUndrainedWork()) {
             slices.setUndrainedWork(!progress.createReport(uses.requireGraph(), queries.getWatermarks())
                     .equals(committedReport));

@@ -33,6 +33,7 @@ final class SourceCaller extends InputCaller {
     private LogicalTime floor;
     private @Nullable FloorRequest floorRequest;
     private boolean isTimedByEmission;
+    private boolean hasUncommittedFloor;
     private boolean isStopping;
     private boolean isTrial;
     private final Map<InputRunner<?, ?>, Long> failedTrialOffsets = new HashMap<>();
@@ -221,7 +222,15 @@ final class SourceCaller extends InputCaller {
     }
 
     void raiseFloor(LogicalTime time) {
+        hasUncommittedFloor |= floor.isBefore(time);
         floor = LogicalTime.max(floor, time);
+    }
+
+    /** Returns whether the floor has risen since the last call of this method. */
+    boolean pollRaisedFloor() {
+        boolean isRaised = hasUncommittedFloor;
+        hasUncommittedFloor = false;
+        return isRaised;
     }
 
     EventTimeState.Source getState() {
