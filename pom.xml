@@ -26,6 +26,7 @@
     <module>attest-examples</module>
     <module>attest-broker</module>
     <module>attest-broker/latest</module>
+    <module>attest-broker/mirror</module>
     <module>attest-harness</module>
     <module>attest-cli</module>
     <module>attest-bench</module>

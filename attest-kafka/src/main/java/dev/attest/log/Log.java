@@ -3,6 +3,7 @@ package dev.attest.log;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +84,9 @@ public interface Log extends AutoCloseable {
 
     /** Returns the log start offset and the high watermark. Concurrent calls are batched. */
     CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);
+
+    /** Returns the offset of the first record, committed or not, whose timestamp is at least {@code timestampMs}. */
+    CompletableFuture<OptionalLong> findOffsetForTime(TopicPartition partition, long timestampMs);
 
     /** Returns the last stable offset at an instant after the call began, never that of a deposed leader. */
     CompletableFuture<Long> getStableOffset(TopicPartition partition);

@@ -21,9 +21,10 @@ import java.util.Objects;
  * 6 as 0, for an ID that is imported while a restore waits for its cut-over
  * 7 plan_id replay_end_offset
  * 8 partition, to which the later entries 2 and 7 apply instead of the task's own
+ * 12 merchant payment_id currency total_minor payment_count
  * </pre>
  *
- * <p>Entries 3 to 6 need feature level 3, and entries 7 and 8 need level 4.
+ * <p>Entries 3 to 6 need feature level 3, and the later ones need level 4.
  */
 public final class ImportBatch {
     /** Receives the entries of a batch. */
@@ -42,6 +43,8 @@ public final class ImportBatch {
 
         void visitProperty(String name, String value);
 
+        default void visitResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total) {}
+
         void visitHandover(long startOffset, long endOffset, boolean isFinal);
 
         default void visitPlan(String planId, long replayEndOffset) {}
@@ -59,6 +62,7 @@ public final class ImportBatch {
     private static final byte DEFERRED_ID_ENTRY = 6;
     private static final byte PLAN_ENTRY = 7;
     private static final byte PARTITION_ENTRY = 8;
+    private static final byte RESULT_ENTRY = 12;
     private static final int MAX_ENTRY_BYTES = 2 * Payments.MAX_ID_BYTES + 32;
 
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
@@ -103,6 +107,14 @@ public final class ImportBatch {
     /** Adds an opening total. {@code currency} is a result of {@link Identifiers#encodeCurrency}. */
     public void addTotal(byte[] merchant, byte[] currency, Total total) {
         startEntry(TOTAL_ENTRY, merchant, currency);
+        Varints.writeLong(total.totalMinor(), buffer);
+        Varints.writeLong(total.paymentCount(), buffer);
+    }
+
+    /** Adds a payment that another cluster has accepted, with the total after it. It needs feature level 4. */
+    void addResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total) {
+        startEntry(RESULT_ENTRY, merchant, paymentId);
+        writeField(currency);
         Varints.writeLong(total.totalMinor(), buffer);
         Varints.writeLong(total.paymentCount(), buffer);
     }
@@ -187,6 +199,8 @@ public final class ImportBatch {
                     visitor.visitId(merchant, field, 1000 * timestampSeconds);
                 } else if (type == TOTAL_ENTRY && field.length == Identifiers.CURRENCY_LENGTH) {
                     visitor.visitTotal(merchant, field, Total.readFields(input));
+                } else if (type == RESULT_ENTRY) {
+                    visitor.visitResult(merchant, field, readField(input), Total.readFields(input));
                 } else if (type == RESTORED_ID_ENTRY) {
                     timestampSeconds += Varints.readLong(input);
                     visitor.visitRestoredId(merchant, field, 1000 * timestampSeconds);

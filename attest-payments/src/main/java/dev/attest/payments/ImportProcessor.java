@@ -49,7 +49,9 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final TaskContext task;
     private final long windowSeconds;
     private Handover handover;
+    private final SeenIds acceptedIds;
     private long batchOffset;
+    private long batchTimestampMs;
     private long latestRefusedIdMs;
     private long deferredTimeMs;
 
@@ -68,6 +70,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         totals = task.getKeyValueStore(Payments.TOTALS);
         importedTotals = task.getKeyValueStore(Payments.IMPORTED_TOTALS);
         hasTotal = TotalKeys.createMerchantTest(totals);
+        acceptedIds = new SeenIds(task, seenIdsSpec);
         openImports = new OpenImports(task);
     }
 
@@ -85,6 +88,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     public void process(InputRecord<byte[], byte[]> record) {
         additions.clear();
         batchOffset = record.getOffset();
+        batchTimestampMs = record.getTimestampMs();
         byte[] markers = record.getKey();
         if (markers != null) {
             for (ImportMarker marker : ImportMarker.decodeMarkers(markers)) {
@@ -169,6 +173,28 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     @Override
     public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
         updateTotal(merchant, currency, imported -> imported.withRestoredTotal(restored));
+    }
+
+    /** The record has the result's timestamp, so the ID gets the time that it has on the other cluster. */
+    @Override
+    public void visitResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total) {
+        if (batchTimestampMs < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
+            task.raiseWriteTimeToBrokerClock();
+        }
+        byte[] key = TotalKeys.encodeKey(merchant, currency);
+        Total current = Objects.requireNonNullElse(totals.get(key), Total.ZERO);
+        if (total.paymentCount() == current.paymentCount() + 1) {
+            var unused = acceptedIds.add(merchant, paymentId);
+            totals.put(key, total);
+            partitionCheck.addKey(merchant);
+        } else if (total.paymentCount() > current.paymentCount() || !acceptedIds.contains(merchant, paymentId)) {
+            // Otherwise the mirror, or an interrupted command, has repeated the result.
+            throw new IllegalArgumentException(
+                    "the mirrored result of payment " + new String(paymentId, StandardCharsets.UTF_8)
+                            + " of merchant " + new String(merchant, StandardCharsets.UTF_8) + " has " + total
+                            + ", which does not follow "
+                            + current + ". The other cluster had an import that the snapshot lacks");
+        }
     }
 
     @Override

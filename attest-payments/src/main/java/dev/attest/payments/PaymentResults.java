@@ -29,6 +29,10 @@ public final class PaymentResults {
     private static final Pattern COUNT_PATTERN = Pattern.compile(
             "\"currency\":\"(?<currency>\\w+)\",\"total_minor\":-?\\d+,\"payment_count\":(?<count>-?\\d+),");
 
+    private static final Pattern ACCEPTED_PATTERN = Pattern.compile(
+            "\\{\"status\":\"accepted\",.*\"currency\":\"(?<currency>\\w+)\",\"total_minor\":(?<total>-?\\d+),\"payment_count\":(?<count>-?\\d+),.*",
+            Pattern.DOTALL);
+
     private PaymentResults() {}
 
     /**
@@ -52,12 +56,30 @@ public final class PaymentResults {
     /** Returns the unescaped payment ID of {@code result} if {@code values} has an import of its total, or else null. */
     public static byte @Nullable [] findIdIfImported(
             BiFunction<String, byte[], byte @Nullable []> values, byte[] merchant, byte[] result) {
-        String decision = new String(extractDecision(result), StandardCharsets.UTF_8);
-        byte[] value = (decision + ",\"amount_minor\":1}").getBytes(StandardCharsets.UTF_8);
-        return PaymentParser.parseValue(value, 0, value.length) instanceof ParsedValue.Payment payment
+        return parseDecision(result) instanceof ParsedValue.Payment payment
                         && values.apply(Payments.IMPORTED_TOTALS.name(), payment.getTotalKey(merchant)) != null
                 ? payment.id
                 : null;
+    }
+
+    private static ParsedValue parseDecision(byte[] result) {
+        String decision = new String(extractDecision(result), StandardCharsets.UTF_8);
+        byte[] value = (decision + ",\"amount_minor\":1}").getBytes(StandardCharsets.UTF_8);
+        return PaymentParser.parseValue(value, 0, value.length);
+    }
+
+    /** Returns the {@link ImportBatch} value that changes the state as the payment of {@code result} has. */
+    public static byte[] encodeImport(byte @Nullable [] merchant, byte[] result) {
+        ImportBatch batch = new ImportBatch();
+        Matcher matcher = ACCEPTED_PATTERN.matcher(new String(result, StandardCharsets.ISO_8859_1));
+        if (merchant != null && matcher.matches() && parseDecision(result) instanceof ParsedValue.Payment payment) {
+            batch.addResult(
+                    merchant,
+                    payment.id,
+                    matcher.group("currency").getBytes(StandardCharsets.US_ASCII),
+                    new Total(Long.parseLong(matcher.group("total")), Long.parseLong(matcher.group("count"))));
+        }
+        return batch.toByteArray();
     }
 
     /** Returns the status, the payment ID and the currency of {@code result}. A rejection has only its status, since it changes no state. */

@@ -7,12 +7,14 @@ import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.SnapshotRestore.TopicState;
+import dev.attest.recovery.SnapshotSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.RandomIds;
 import dev.attest.snapshot.RestoreSignal;
 import dev.attest.snapshot.StoredTask;
 import dev.attest.store.CommittedRecord;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -21,7 +23,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** Restores an application in place, while its workers run. Every method blocks, and can be repeated after an interruption. */
+/** Restores an application, in place or on a mirror, while its workers run. Every method blocks, and can be repeated after an interruption. */
 public final class Restoration {
     private static final long POLL_INTERVAL_MS = 500;
 
@@ -49,11 +51,13 @@ public final class Restoration {
     private final RecoveryEnvironment environment;
     private final BlockingScheduling scheduling;
     private final Recovery recovery;
+    private final URI storeUri;
     private final ObjectStore store;
     private long nextSignalMs = Long.MIN_VALUE;
     private boolean hasReportedSignalFailure;
 
-    public Restoration(RecoveryEnvironment environment, Recovery recovery, ObjectStore store) {
+    public Restoration(RecoveryEnvironment environment, Recovery recovery, URI storeUri, ObjectStore store) {
+        this.storeUri = storeUri;
         this.environment = environment;
         this.recovery = recovery;
         this.store = store;
@@ -131,12 +135,16 @@ public final class Restoration {
      * Restores the halted tasks, and returns once every task runs and has verified its replay. Throws as {@link Recovery} does.
      *
      * @param scratchDirectory has room for one task
+     * @param isSourceStopped see {@link Recovery#restoreMirroredTasks}
      */
-    public void restoreTasks(Path scratchDirectory, Supplier<List<TaskStatus>> statusSource, Duration timeout)
+    public void restoreTasks(
+            Path scratchDirectory, boolean isSourceStopped, Supplier<List<TaskStatus>> statusSource, Duration timeout)
             throws IOException {
         long deadlineMs = scheduling.getNowMs() + timeout.toMillis();
         for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-            recovery.restoreTasks(listStoredTasks(), scratchDirectory);
+            SnapshotSource source = new SnapshotSource(storeUri, store, listStoredTasks());
+            recovery.restoreMirroredTasks(source, isSourceStopped);
+            recovery.restoreTasks(source.tasks(), scratchDirectory);
             if (waitForTasks(statusSource, deadlineMs)) {
                 environment.printLine("Every task is running.");
                 return;

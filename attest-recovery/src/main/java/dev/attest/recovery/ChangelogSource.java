@@ -117,7 +117,7 @@ public final class ChangelogSource implements AutoCloseable {
     }
 
     SnapshotLoad openSnapshotLoad(int partition, SnapshotCatalog catalog, SnapshotLoad.Target target) {
-        return new SnapshotLoad(snapshots, applicationId, catalog, openChangelog(partition), target);
+        return new SnapshotLoad(snapshots, applicationId, clusterId, catalog, openChangelog(partition), target);
     }
 
     /** Returns the offset of the first commit that the state at {@code commit} needs and the changelog should have. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param idReader passes each key and ID that a value marks as seen to the consumer
  * @param openingReader returns the offset and the unique key of the last processed opening marker or null, given values by
  *     store name and key
+ * @param resultEncoder returns the value that changes the state as the input of a result has, given that result's key and value
  */
 public record ImportFormat(
         Predicate<byte[]> handoverTest,
@@ -25,4 +26,5 @@ public record ImportFormat(
         Predicate<byte[]> rowsTest,
         Predicate<byte[]> totalsTest,
         BiConsumer<byte[], BiConsumer<byte[], byte[]>> idReader,
-        Function<BiFunction<String, byte[], byte @Nullable []>, Map.@Nullable Entry<Long, byte[]>> openingReader) {}
+        Function<BiFunction<String, byte[], byte @Nullable []>, Map.@Nullable Entry<Long, byte[]>> openingReader,
+        BiFunction<byte @Nullable [], byte[], byte[]> resultEncoder) {}

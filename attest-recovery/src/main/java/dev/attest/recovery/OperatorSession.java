@@ -30,6 +30,7 @@ import dev.attest.protocol.PendingBarrier;
 import dev.attest.protocol.SessionClaim;
 import dev.attest.protocol.WriterFence;
 import dev.attest.runtime.RandomIds;
+import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
@@ -38,11 +39,14 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.Timeline;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -282,6 +286,27 @@ final class OperatorSession implements AutoCloseable {
                     changelog.partition(),
                     StateOrder.describeSource(parent, log.getSource().getIdentity(changelog.partition())));
         }
+        writeRecords(source);
+    }
+
+    /** Commits the state of another changelog's {@code snapshot} by naming it, and deletes all earlier records. */
+    void adoptSnapshot(StoredSnapshot snapshot, URI storeUri, InputProgress progress) {
+        // The log start must pass the rebuild start, which is 0, and the barrier can have that offset.
+        long startOffset = chain.nextOffset() + 1;
+        var location = new SnapshotCatalog.Location(
+                storeUri.toString(),
+                log.getTopicId(changelog.topic()),
+                /* isShared= */ true,
+                Optional.of(snapshot.task().changelogId()));
+        CommitRecord adoption = new CommitChain(
+                        chain.parent(), startOffset, chain.sessionId(), chain.claimOffset(), chain.minVersion())
+                .createAdoptionCommit(
+                        addTimeline(progress, snapshot.getCommit()), snapshot.getCommit(), location, snapshot.entry());
+        writeRecords(records -> records.accept(adoption));
+        deleteRecords(startOffset);
+    }
+
+    private void writeRecords(Consumer<Consumer<CommitRecord>> source) {
         int maxPartBytes = Objects.requireNonNull(log.getDescription().topics().get(changelog.topic()))
                 .maxRecordBytes();
         List<Header> headers = List.of(
@@ -319,9 +344,12 @@ final class OperatorSession implements AutoCloseable {
 
     /** Deletes the changelog before this session's barrier. Requires a committed rebuild start at that offset. */
     void deleteEarlierRecords() {
+        deleteRecords(chain.nextOffset());
+    }
+
+    private void deleteRecords(long endOffset) {
         ResultRewrite.preserveAudit(log, changelog.partition());
-        log.waitForResult(
-                "the truncation of " + changelog, log.getWritingLog().deleteRecords(changelog, chain.nextOffset()));
+        log.waitForResult("the truncation of " + changelog, log.getWritingLog().deleteRecords(changelog, endOffset));
     }
 
     @Override

@@ -169,6 +169,15 @@ public final class Recovery {
         resumeTasks();
     }
 
+    /**
+     * Gives each task that waits on this cluster a snapshot of another one, and starts it.
+     *
+     * @param isSourceStopped the operator's statement that the other cluster's workers and the mirror have stopped
+     */
+    public void restoreMirroredTasks(SnapshotSource source, boolean isSourceStopped) {
+        runDefaultAction(log -> new MirrorRestore(log, source, isSourceStopped).planTasks());
+    }
+
     /** See {@link SnapshotRestore#haltUnloadableTasks}. */
     public void haltUnloadableTasks(List<Integer> tasks) {
         if (!tasks.isEmpty()) {

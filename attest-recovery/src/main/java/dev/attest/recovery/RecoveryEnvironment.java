@@ -31,6 +31,16 @@ public interface RecoveryEnvironment {
 
     BlockingScheduling getScheduling();
 
+    /** Returns the number of threads that may each use a {@linkplain #forkEnvironment fork}. */
+    default int getMaxThreadCount() {
+        return 1;
+    }
+
+    /** Returns an equal environment for the calling thread. */
+    default RecoveryEnvironment forkEnvironment() {
+        return this;
+    }
+
     Clock getClock();
 
     RandomGenerator getRandom();

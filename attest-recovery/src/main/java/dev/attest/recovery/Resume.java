@@ -1,11 +1,13 @@
 package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.log.InputNames;
 import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.SnapshotCatalog;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -27,6 +29,12 @@ public final class Resume {
         partitions.forEach(log::requireSchema);
         for (int partition : partitions) {
             CommitHeader last = lastCommits.get(partition);
+            if (log.findCause(partition) instanceof HaltCause.Failover
+                    && last != null
+                    && SnapshotCatalog.isAdoption(last)) {
+                throw new RefusalException(
+                        "the failover of task " + partition + " has not ended. Run 'attest restore' again");
+            }
             checkState(log, partition, last, policy);
             ConfirmedImports.checkState(log, partition, last, policy);
             PositionPlan plan = last == null ? null : planPositions(log, partition, last, policy);

@@ -13,14 +13,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,32 +56,25 @@ final class SnapshotCopies implements CopySource {
                 .orElse(null);
     }
 
-    /** Returns the newest first. The workers' clocks decide only between changelogs of which neither has replaced the other. */
-    private List<StoredTask> orderChangelogs(List<StoredTask> changelogs) throws IOException {
+    /** Returns the newest first. */
+    private static List<StoredTask> orderChangelogs(DamagedLog log, List<StoredTask> changelogs) throws IOException {
         List<StoredSnapshot> latest = new ArrayList<>();
         for (StoredTask stored : changelogs) {
             Optional<StoredSnapshot> snapshot = stored.findLatest();
             snapshot.ifPresent(latest::add);
             if (snapshot.isEmpty()) {
                 // Prints why each snapshot is damaged.
-                var unused = findLatest(stored);
+                var unused = readSnapshots(log, stored);
             }
         }
-        ToLongFunction<StoredSnapshot> successorCounts = snapshot -> latest.stream()
-                .filter(other -> other.manifest()
-                        .replacedChangelogs()
-                        .contains(snapshot.task().changelogId()))
-                .count();
-        return latest.stream()
-                .sorted(Comparator.comparingLong(successorCounts)
-                        .thenComparingLong(snapshot -> -snapshot.entry().timeMs()))
+        return StoredSnapshot.orderChangelogs(latest).stream()
                 .map(StoredSnapshot::task)
                 .toList();
     }
 
     private Optional<StoredSnapshot> selectSnapshot(int task) {
         try {
-            for (StoredTask stored : orderChangelogs(storedByTask.getOrDefault(task, List.of()))) {
+            for (StoredTask stored : orderChangelogs(log, storedByTask.getOrDefault(task, List.of()))) {
                 Optional<StoredSnapshot> latest = findLatest(stored);
                 if (latest.isPresent()) {
                     return latest;
@@ -97,37 +88,77 @@ final class SnapshotCopies implements CopySource {
 
     private Optional<StoredSnapshot> findLatest(StoredTask stored) throws IOException {
         StoredSnapshot aheadOfResults = null;
-        for (String confirmation : stored.listConfirmations()) {
-            try {
-                StoredSnapshot snapshot = stored.readSnapshot(confirmation);
-                requireRestorable(snapshot);
-                boolean isAhead = isAheadOfResults(
-                        stored.partition(),
-                        snapshot.checkpoint().commit().header().progress());
-                if (!isAhead || aheadOfResults == null) {
-                    for (StoredFile file : snapshot.manifest().listFiles()) {
-                        stored.objects().verifyFile(file);
-                    }
-                    if (!isAhead) {
-                        return Optional.of(snapshot);
-                    }
-                    aheadOfResults = snapshot;
+        for (StoredSnapshot snapshot : readSnapshots(log, stored)) {
+            requireOwnCluster(snapshot);
+            requireRestorable(log, snapshot);
+            boolean isAhead =
+                    isAheadOfResults(stored.partition(), snapshot.getCommit().progress());
+            if ((!isAhead || aheadOfResults == null) && hasIntactObjects(log, snapshot)) {
+                if (!isAhead) {
+                    return Optional.of(snapshot);
                 }
-            } catch (SnapshotDamageException e) {
-                log.printLine("Task " + stored.partition() + ": snapshot " + StoredTask.parseNumber(confirmation)
-                        + " is damaged: " + e.getMessage());
+                aheadOfResults = snapshot;
             }
         }
         return Optional.ofNullable(aheadOfResults);
     }
 
-    private void requireRestorable(StoredSnapshot snapshot) {
+    /** Returns the readable snapshots of the newest of one task's {@code changelogs}, newest first. */
+    static List<StoredSnapshot> readLatestChangelog(DamagedLog log, List<StoredTask> changelogs) {
+        List<StoredSnapshot> snapshots = new ArrayList<>();
+        try {
+            for (StoredTask stored :
+                    orderChangelogs(log, changelogs).stream().limit(1).toList()) {
+                snapshots.addAll(readSnapshots(log, stored));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return snapshots;
+    }
+
+    private static List<StoredSnapshot> readSnapshots(DamagedLog log, StoredTask stored) throws IOException {
+        List<StoredSnapshot> snapshots = new ArrayList<>();
+        for (String confirmation : stored.listConfirmations()) {
+            try {
+                snapshots.add(stored.readSnapshot(confirmation));
+            } catch (SnapshotDamageException e) {
+                printDamage(log, stored, StoredTask.parseNumber(confirmation), e);
+            }
+        }
+        return snapshots;
+    }
+
+    /** Reads every object of {@code snapshot}. */
+    static boolean hasIntactObjects(DamagedLog log, StoredSnapshot snapshot) {
+        try {
+            for (StoredFile file : snapshot.manifest().listFiles()) {
+                snapshot.task().objects().verifyFile(file);
+            }
+            return true;
+        } catch (SnapshotDamageException e) {
+            printDamage(log, snapshot.task(), snapshot.entry().number(), e);
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void printDamage(DamagedLog log, StoredTask stored, long number, SnapshotDamageException damage) {
+        log.printLine("Task " + stored.partition() + ": snapshot " + number + " is damaged: " + damage.getMessage());
+    }
+
+    private void requireOwnCluster(StoredSnapshot snapshot) {
         String clusterId = snapshot.checkpoint().identity().clusterId();
         if (!clusterId.equals(log.getDescription().clusterId())) {
-            throw new RefusalException(
-                    "the snapshots in " + snapshot.task().objects().prefix() + " are from the Kafka cluster "
-                            + clusterId + ", and a restore on another cluster is not supported");
+            throw new RefusalException("the snapshots in "
+                    + snapshot.task().objects().prefix() + " are from the Kafka cluster " + clusterId
+                    + ". A failover needs workers that wait with --await-cutover (docs/regions.md)");
         }
+    }
+
+    /** Throws {@link RefusalException} unless {@code snapshot} is of this application's job, and can be restored by itself. */
+    static void requireRestorable(DamagedLog log, StoredSnapshot snapshot) {
         InputProgress progress = snapshot.checkpoint().commit().header().progress();
         if (!Collections.disjoint(
                 progress.positions().keySet(),

@@ -1,16 +1,12 @@
 package dev.attest.recovery;
 
-import dev.attest.log.Cursor;
-import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
-import dev.attest.store.InputPosition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -68,32 +64,13 @@ final class SummaryReader {
     /** Returns the first {@code maxCount} records from {@code startOffset} to before {@code endOffset}. */
     List<RecordSummary> readRecords(long startOffset, long endOffset, int maxCount) {
         List<RecordSummary> summaries = new ArrayList<>();
-        long offset = Math.max(startOffset, range.start());
-        long limit = Math.min(endOffset, range.end());
-        if (offset >= limit) {
-            return summaries;
-        }
-        try (LogReader reader = log.getSource().getLog().openReader(LogReader.Purpose.INPUT);
-                Cursor cursor =
-                        reader.openCursor(partition, new InputPosition(offset, -1), log.getScheduling()::wake)) {
-            while (offset < limit && summaries.size() < maxCount) {
-                AtomicReference<Cursor.@Nullable Batch> polled = new AtomicReference<>();
-                log.waitUntil("offset " + offset + " of " + partition, () -> {
-                    polled.set(cursor.poll());
-                    return polled.get() != null;
-                });
-                Cursor.Batch batch = Objects.requireNonNull(polled.get());
-                for (int index = 0;
-                        index < batch.records().size()
-                                && batch.records().getOffset(index) < limit
-                                && summaries.size() < maxCount;
-                        index++) {
-                    RecordSummary summary = parser.apply(batch.records().get(index));
-                    if (summary != null) {
-                        summaries.add(summary);
-                    }
+        try (RecordScanner scanner = new RecordScanner(
+                log, partition, Math.max(startOffset, range.start()), Math.min(endOffset, range.end()))) {
+            while (summaries.size() < maxCount && scanner.advance()) {
+                RecordSummary summary = parser.apply(scanner.copyRecord());
+                if (summary != null) {
+                    summaries.add(summary);
                 }
-                offset = batch.next().offset();
             }
         }
         return summaries;

@@ -50,4 +50,7 @@ public sealed interface HaltCause {
 
     /** The changelog was recreated with copies of its records, which name offsets of the former topic. */
     record MirroredChangelog() implements HaltCause {}
+
+    /** {@code attest restore} is giving the task the state of another cluster. */
+    record Failover() implements HaltCause {}
 }

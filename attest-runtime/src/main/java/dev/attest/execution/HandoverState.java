@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +36,14 @@ public record HandoverState(long startOffset, long endOffset, boolean isFinal) {
         return position != null && (state.equals(HELD) || (state.isFinal && position.offset() < state.startOffset))
                 ? NONE
                 : state;
+    }
+
+    /** Returns the inputs whose state is not {@link #NONE}. */
+    public static List<String> listInputs(InputProgress progress) {
+        return progress.attributes().tailMap(ATTRIBUTE_PREFIX).keySet().stream()
+                .takeWhile(name -> name.startsWith(ATTRIBUTE_PREFIX))
+                .map(name -> name.substring(ATTRIBUTE_PREFIX.length()))
+                .toList();
     }
 
     void saveAttribute(String topic, Map<String, String> attributes) {

@@ -72,6 +72,13 @@ public record InputPhase(
         return new InputPhase(kind, "", handover.endOffset(), List.of(), Partitioner.LEARNED);
     }
 
+    /** Returns whether the task is {@link Kind#HELD} in some input, and so has no state. */
+    public static boolean isAwaitingInput(InputProgress progress) {
+        return HandoverState.listInputs(progress).stream()
+                .anyMatch(name -> HandoverState.fromProgress(progress, name).equals(HandoverState.HELD)
+                        && fromProgress(progress, name).kind == Kind.HELD);
+    }
+
     /** Returns whether a cut-over has ever started {@code topic}, even if it was recreated since. */
     public static boolean hasPlan(InputProgress progress, String topic) {
         return readPhases(progress).containsKey(topic);

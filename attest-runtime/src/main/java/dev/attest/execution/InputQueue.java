@@ -43,6 +43,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private InputPosition batchStart;
 
     private InputPosition batchEnd;
+    private long skippedEndOffset;
     private long markedOffset;
     private long blockedOffset = -1;
     private long blockedSinceMs;
@@ -64,6 +65,7 @@ final class InputQueue implements Handover, AutoCloseable {
                 && !progress.positions().containsKey(partition.topic())) {
             handover = HandoverState.HELD;
         }
+        skippedEndOffset = SkippedInput.findEndOffset(progress, name);
         hasHandoverChanged = !handover.equals(HandoverState.fromProgress(progress, name));
         batchStart = progress.positions()
                 .getOrDefault(
@@ -127,7 +129,9 @@ final class InputQueue implements Handover, AutoCloseable {
             fetched.markMerged();
         }
         // A table's cursor takes each poll to mean that the earlier batches are processed.
-        return freshness != null ? fetched : new CoalescingCursor(fetched);
+        return freshness != null
+                ? fetched
+                : new CoalescingCursor(SkippedInput.filterCursor(fetched, context.progress(), name));
     }
 
     TableFreshness getFreshness() {
@@ -246,6 +250,10 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     void saveAttributes(Map<String, String> attributes) {
+        if (skippedEndOffset > handover.endOffset() && getPosition().offset() >= skippedEndOffset) {
+            // This tells a recovery that some input before that offset has no result of this task.
+            handover = new HandoverState(handover.startOffset(), skippedEndOffset, handover.isFinal());
+        }
         handover.saveAttribute(name, attributes);
         if (partition.partition() != context.partition()) {
             AddedPartitions.saveAttribute(name, getPosition().offset() == LogReader.EARLIEST, attributes);

@@ -300,6 +300,7 @@ final class TaskExecution implements Execution {
         if (order != null) {
             drainedProgress = new AppliedSettings(application.settings()).saveField(drainedProgress);
         }
+        drainedProgress = SkippedInput.removePassed(drainedProgress);
         slices.setUndrainedWork(false);
         inputs.forEach(input -> input.getQueue().markPosition());
         return new Staged(

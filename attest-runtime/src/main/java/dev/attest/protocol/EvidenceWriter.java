@@ -61,7 +61,7 @@ public final class EvidenceWriter {
     }
 
     /** Returns offsets above all results that the task has committed. */
-    OutputOffsets getOutputOffsets() {
+    public OutputOffsets getOutputOffsets() {
         return outputOffsets;
     }
 

@@ -45,7 +45,10 @@ public final class SharingProof {
             return;
         }
         SnapshotCatalog catalog = SnapshotCatalog.fromCommit(last.header());
-        if (catalog != null && catalog.location().isShared() && !markedSnapshots.containsAll(catalog.snapshots())) {
+        if (catalog != null
+                && catalog.location().isShared()
+                && !catalog.location().isAdopted()
+                && !markedSnapshots.containsAll(catalog.snapshots())) {
             TaskObjects objects = service.openTask(
                     directory, applicationId, catalog.location().changelogId(), partition);
             attempt = service.createJob().runStep(() -> {

@@ -1,8 +1,12 @@
 package dev.attest.snapshot;
 
 import dev.attest.control.ControlRecord.SnapshotRequest;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputProgress;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link SnapshotWriter} needs from its task and its worker. */
@@ -21,6 +25,14 @@ public interface SnapshotHost {
     long getEpochMs();
 
     UUID createId();
+
+    List<String> listManagedInputs();
+
+    /** Returns the offsets at which the {@link SnapshotManifest#tails} end, for the durable commit if this owner has made it. */
+    Map<TopicPartition, Long> listTailEnds(CommitHeader commit);
+
+    /** Returns the sum of the positions in the managed inputs that are no stages. */
+    long sumImportOffsets(InputProgress progress);
 
     @Nullable
     SnapshotRequest findRequest();

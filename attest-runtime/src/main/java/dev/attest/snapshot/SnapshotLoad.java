@@ -3,14 +3,18 @@ package dev.attest.snapshot;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitLookup;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.changelog.SequenceLookup;
 import dev.attest.log.LogException;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CheckpointReceiver;
+import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
+import dev.attest.store.CommittedRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.SnapshotCatalog.Entry;
 import dev.attest.store.StoreException;
+import dev.attest.store.TaskIdentity;
 import dev.attest.store.TransferProgress;
 import dev.attest.store.engine.TaskInspector;
 import java.io.IOException;
@@ -49,6 +53,7 @@ public final class SnapshotLoad implements AutoCloseable {
 
     private final SnapshotService service;
     private final String applicationId;
+    private final String clusterId;
     private final SnapshotCatalog catalog;
     private final Changelog changelog;
     private final Scheduling scheduling;
@@ -58,7 +63,9 @@ public final class SnapshotLoad implements AutoCloseable {
     private Job job;
     private @Nullable CompletableFuture<Located> search;
     private @Nullable CommitLookup lookup;
+    private @Nullable SequenceLookup adoptionLookup;
     private @Nullable CommitRecord logged;
+    private byte[] checkpoint = {};
     private @Nullable CheckpointReceiver receiver;
     private @Nullable SnapshotDownload download;
     private long lookupDeadlineMs;
@@ -67,11 +74,13 @@ public final class SnapshotLoad implements AutoCloseable {
     public SnapshotLoad(
             SnapshotService service,
             String applicationId,
+            String clusterId,
             SnapshotCatalog catalog,
             Changelog changelog,
             Target target) {
         this.service = service;
         this.applicationId = applicationId;
+        this.clusterId = clusterId;
         this.catalog = catalog;
         this.changelog = changelog;
         this.target = target;
@@ -103,7 +112,7 @@ public final class SnapshotLoad implements AutoCloseable {
         String failure = null;
         for (Candidate candidate : listCandidates(service, catalog)) {
             TaskObjects objects = service.openTask(
-                    candidate.uri(), applicationId, catalog.location().changelogId(), partition);
+                    candidate.uri(), applicationId, catalog.location().getStoredChangelogId(), partition);
             try {
                 for (SnapshotManifest.StoredFile file :
                         objects.readManifest(candidate.entry()).listFiles()) {
@@ -140,20 +149,20 @@ public final class SnapshotLoad implements AutoCloseable {
                 TaskObjects objects = service.openTask(
                         candidate.uri(),
                         applicationId,
-                        catalog.location().changelogId(),
+                        catalog.location().getStoredChangelogId(),
                         changelog.partition().partition());
                 SnapshotManifest manifest = objects.readManifest(candidate.entry());
                 objects.requireFiles(manifest, objects.listObjects());
                 return new Located(objects, manifest);
             }));
         }
-        if (!search.isDone() || !pollLookup(search.join().manifest())) {
+        if (!search.isDone() || !pollLookup(candidate.entry(), search.join().manifest())) {
             return false;
         }
         if (receiver == null) {
             scheduling.scheduleStep(POLL_INTERVAL_MS);
             hasPermit = hasPermit || service.downloadPermits.tryAcquire();
-            receiver = hasPermit ? target.pollReceiver(search.join().manifest().checkpoint()) : null;
+            receiver = hasPermit ? target.pollReceiver(checkpoint) : null;
             if (receiver == null) {
                 return false;
             }
@@ -172,18 +181,44 @@ public final class SnapshotLoad implements AutoCloseable {
         return receiver.pollIdle();
     }
 
-    private boolean pollLookup(SnapshotManifest manifest) {
-        if (lookup == null) {
-            lookup = new CommitLookup(
-                    changelog,
-                    TaskInspector.summarizeManifest(manifest.checkpoint()).commit());
+    private boolean pollLookup(Entry entry, SnapshotManifest manifest) {
+        if (logged != null) {
+            return true;
+        }
+        if (lookup == null && adoptionLookup == null) {
+            checkpoint = manifest.checkpoint();
+            if (catalog.location().isAdopted()) {
+                adoptionLookup = new SequenceLookup(changelog, entry.start());
+            } else {
+                lookup = new CommitLookup(
+                        changelog, TaskInspector.summarizeManifest(checkpoint).commit());
+            }
             lookupDeadlineMs = scheduling.getNowMs() + LOOKUP_TIMEOUT_MS;
         }
-        if (logged == null && (logged = lookup.poll()) == null && scheduling.hasReached(lookupDeadlineMs)) {
+        logged = adoptionLookup == null ? Objects.requireNonNull(lookup).poll() : pollAdoption(adoptionLookup);
+        if (logged == null && scheduling.hasReached(lookupDeadlineMs)) {
             throw new LogException(
                     "the changelog has not returned its commit within " + LOOKUP_TIMEOUT_MS + " ms", null);
         }
         return logged != null;
+    }
+
+    /** The receiver proves the files against the state digest of the restore's commit. */
+    private @Nullable CommitRecord pollAdoption(SequenceLookup current) {
+        CommittedRecord adoption = current.poll();
+        if (adoption == null) {
+            return null;
+        }
+        current.close();
+        adoptionLookup = null;
+        checkpoint = TaskInspector.adoptManifest(
+                checkpoint,
+                new TaskIdentity(
+                        clusterId,
+                        catalog.location().changelogId(),
+                        changelog.partition().partition()),
+                new CommitPoint(adoption.record().getHeader(), adoption.offset()));
+        return adoption.record();
     }
 
     private void discardCandidate(Throwable failure) {
@@ -237,6 +272,10 @@ public final class SnapshotLoad implements AutoCloseable {
         releasePermit();
         if (lookup != null) {
             lookup.close();
+        }
+        if (adoptionLookup != null) {
+            adoptionLookup.close();
+            adoptionLookup = null;
         }
         if (receiver != null) {
             receiver.close();

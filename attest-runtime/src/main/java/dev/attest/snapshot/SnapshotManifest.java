@@ -4,6 +4,7 @@ import dev.attest.store.SnapshotCatalog.Entry;
 import dev.attest.store.io.FileReference;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
  * @param earlier the snapshots that are retained, oldest first
  * @param firstKnownNumber the objects with a lower number can belong to snapshots that {@code earlier} lacks
  * @param replacedChangelogs the topic IDs of the changelogs that restores had replaced, whose snapshots are therefore older
+ * @param tails by {@code <topic>-<partition>}, the last records that the commit has read from each input that the application does
+ *     not manage, and those that it has written to each output partition of its own
+ * @param managedInputs the inputs that the application creates itself, and that no mirror has
  */
 @SuppressWarnings("ArrayRecordComponent") // Manifests are compared by their hashes.
 public record SnapshotManifest(
@@ -30,7 +34,9 @@ public record SnapshotManifest(
         List<StoredFile> inventory,
         List<Entry> earlier,
         long firstKnownNumber,
-        List<UUID> replacedChangelogs) {
+        List<UUID> replacedChangelogs,
+        SortedMap<String, RecordTail> tails,
+        List<String> managedInputs) {
 
     /**
      * The object with the bytes of {@code file}.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -46,6 +47,8 @@ final class SnapshotUpload {
             int taskCount,
             List<UUID> replacedChangelogs,
             List<Entry> named,
+            SortedMap<String, RecordTail> tails,
+            List<String> managedInputs,
             long timeMs,
             long retentionMs,
             boolean isDeep,
@@ -69,8 +72,9 @@ final class SnapshotUpload {
         this.unnamedFiles = unnamedFiles;
     }
 
-    CompletableFuture<Result> start(Job job) {
-        return job.runStep(this::fetchPlan)
+    CompletableFuture<Result> start(Job job, Job.Step<?> registration) {
+        return job.runStep(registration)
+                .thenCompose(registered -> job.runStep(this::fetchPlan))
                 .thenCompose(plan -> job.runSteps(source.checkpoint().listFiles(), file -> storeFile(file, plan))
                         .thenCompose(stored -> job.runStep(() -> writeManifest(plan))));
     }
@@ -142,6 +146,8 @@ final class SnapshotUpload {
                 source.replacedChangelogs(),
                 checkpoint.encodeManifest(),
                 files,
+                source.tails(),
+                source.managedInputs(),
                 source.timeMs() - source.retentionMs()));
         CommitHeader commit = checkpoint.getCommit().header();
         Entry entry = new Entry(

@@ -4,6 +4,9 @@ import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitLookup;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlRecord.SnapshotRequest;
+import dev.attest.execution.InputPhase;
+import dev.attest.execution.ReplayExpectation;
+import dev.attest.execution.SkippedInput;
 import dev.attest.log.LogException;
 import dev.attest.objectstore.ObjectStores;
 import dev.attest.runtime.Backoff;
@@ -13,20 +16,24 @@ import dev.attest.snapshot.SnapshotManifest.StoredFile;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CorruptionException;
+import dev.attest.store.InputProgress;
 import dev.attest.store.PinnedCheckpoint;
 import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.SnapshotCatalog.Entry;
 import dev.attest.store.SnapshotCatalog.Location;
 import dev.attest.store.SnapshotCatalog.Response;
 import dev.attest.store.TaskStore;
+import dev.attest.store.engine.TaskInspector;
 import dev.attest.store.io.FileReference;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,11 +50,15 @@ public final class SnapshotWriter implements AutoCloseable {
     private static final long LOOKUP_TIMEOUT_MS = 30_000;
     private static final int FAILURES_PER_REQUEST = 4;
 
+    /** An import is taken to have ended once its topic has been idle for this long. */
+    private static final long IMPORT_IDLE_MS = 5_000;
+
     private enum Step {
         IDLE,
         /** Waits for a commit of its own, which follows every confirmed one and has all that proves a checkpoint. */
         CHECKPOINT,
         LOOKUP,
+        TAILS,
         UPLOAD,
         AUDIT,
         /** Waits for the commit that names the snapshot. */
@@ -74,11 +85,14 @@ public final class SnapshotWriter implements AutoCloseable {
     private @Nullable CompletableFuture<?> awaited;
     private @Nullable PinnedCheckpoint checkpoint;
     private @Nullable CommitLookup lookup;
+    private @Nullable CommitRecord logged;
+    private @Nullable TailCollector tails;
     private SnapshotUpload.@Nullable Result uploaded;
 
     /** The request that the current snapshot, or the last one until it is confirmed, serves. */
     private @Nullable SnapshotRequest request;
 
+    private Map<TopicPartition, Long> tailEnds = Map.of();
     private long minSequence;
     private long commitOffset;
     private long timeMs;
@@ -87,6 +101,12 @@ public final class SnapshotWriter implements AutoCloseable {
     private long nextCheckMs;
     private boolean isDamaged;
     private int failureCount;
+
+    /** The {@link SnapshotHost#sumImportOffsets} of the latest snapshot, or -1 before this owner's first check. */
+    private long savedImportOffset = -1;
+
+    private long lastImportOffset;
+    private long lastImportMs;
 
     /** {@code service} has a store. */
     public SnapshotWriter(
@@ -111,6 +131,11 @@ public final class SnapshotWriter implements AutoCloseable {
         job = service.createJob();
         // The first commits after a takeover come first.
         nextCheckMs = scheduling.getNowMs() + getCheckIntervalMs() / CHECKS_PER_INTERVAL;
+    }
+
+    /** Returns whether its snapshots can replace the changelog's records. */
+    public boolean isShared() {
+        return location.isShared();
     }
 
     private int getPartition() {
@@ -160,7 +185,15 @@ public final class SnapshotWriter implements AutoCloseable {
         nextStartMs = scheduling.getNowMs() + POLL_INTERVAL_MS;
         SnapshotRequest latestRequest = host.findRequest();
         boolean isRequested = committer.isUnanswered(latestRequest);
-        if (isDamaged || isScheduled() || isRequested) {
+        CommitPoint last = store.getLastCommit();
+        InputProgress progress =
+                last == null ? InputProgress.INITIAL : last.header().progress();
+        if (InputPhase.isAwaitingInput(progress)) {
+            committer.refuseRequest(latestRequest, () -> "it has no state, and waits for a cut-over or a restore");
+        } else if (ReplayExpectation.isPending(progress) || SkippedInput.isPending(progress)) {
+            // The results in the output are ahead of the position, so a failover could not align the snapshot.
+            return;
+        } else if (isDamaged || isScheduled() || isRequested || hasUnsavedImport(progress)) {
             request = isRequested ? latestRequest : null;
             if (wouldUncoverChangelog()) {
                 fail("the changelog can depend on the snapshots in "
@@ -175,6 +208,18 @@ public final class SnapshotWriter implements AutoCloseable {
         } else if (scheduling.getNowMs() >= nextCheckMs) {
             startCheck();
         }
+    }
+
+    /** No mirror has the imports, so only a snapshot takes them to another region. */
+    private boolean hasUnsavedImport(InputProgress progress) {
+        long offset = host.sumImportOffsets(progress);
+        if (offset != lastImportOffset) {
+            lastImportOffset = offset;
+            lastImportMs = scheduling.getNowMs();
+        }
+        return savedImportOffset >= 0
+                && offset != savedImportOffset
+                && scheduling.getNowMs() - lastImportMs >= IMPORT_IDLE_MS;
     }
 
     private SnapshotCatalog getCatalog() {
@@ -210,6 +255,8 @@ public final class SnapshotWriter implements AutoCloseable {
         }
         if (step == Step.LOOKUP) {
             pollLookup();
+        } else if (tails != null && tails.poll()) {
+            startUpload(tails.getTails());
         } else if (step == Step.AUDIT && host.pollAudit(commitOffset)) {
             unnamedFiles.clear();
             committer.commitCatalog(new SnapshotCatalog(
@@ -226,6 +273,7 @@ public final class SnapshotWriter implements AutoCloseable {
                     Objects.requireNonNull(getCatalog().findLatest()).start().sequence(),
                     result.uploadedBytes());
             host.onUploaded(result.uploadedBytes());
+            savedImportOffset = -1;
             isDamaged = false;
             startCheck();
         }
@@ -244,6 +292,13 @@ public final class SnapshotWriter implements AutoCloseable {
             store.requestCheckpoint();
             return false;
         }
+        if (InputPhase.isAwaitingInput(durable.header().progress())) {
+            // Only the first commit shows this. In a second region, the snapshot would be newer than those of the
+            // first.
+            request = null;
+            step = Step.IDLE;
+            return false;
+        }
         if (host.pollPause() || !service.uploadPermits.tryAcquire()) {
             return false;
         }
@@ -254,13 +309,13 @@ public final class SnapshotWriter implements AutoCloseable {
             return false;
         }
         commitOffset = checkpoint.getCommit().offset();
+        tailEnds = host.listTailEnds(checkpoint.getCommit().header());
         lookup = new CommitLookup(changelog, checkpoint.getCommit());
         lookupDeadlineMs = scheduling.getNowMs() + LOOKUP_TIMEOUT_MS;
         return true;
     }
 
     private void pollLookup() {
-        CommitRecord logged;
         try {
             logged = Objects.requireNonNull(lookup).poll();
         } catch (LogException | LogDamageException e) {
@@ -270,29 +325,38 @@ public final class SnapshotWriter implements AutoCloseable {
         }
         if (logged != null) {
             lookup = null;
-            startUpload(logged);
+            tails = new TailCollector(changelog.log(), tailEnds, scheduling);
+            step = Step.TAILS;
         } else if (scheduling.getNowMs() > lookupDeadlineMs) {
             fail("the changelog has not returned its commit within " + LOOKUP_TIMEOUT_MS + " ms");
         }
     }
 
-    private void startUpload(CommitRecord logged) {
+    private void startUpload(SortedMap<String, RecordTail> recordTails) {
+        closeTails();
         SnapshotUpload.Source source = new SnapshotUpload.Source(
                 Objects.requireNonNull(checkpoint),
-                logged,
+                Objects.requireNonNull(logged),
                 host.createId(),
                 host.getDirectoryId(),
                 host.getTaskCount(),
                 host.listReplacedChangelogs(),
                 getCatalog().location().uri().equals(location.uri())
+                                && !getCatalog().location().isAdopted()
                         ? getCatalog().snapshots()
                         : List.of(),
+                recordTails,
+                host.listManagedInputs(),
                 timeMs,
                 // A truncation finds its offset among the retained snapshots.
                 Math.max(settings.retentionMs(), host.getTruncationDelayMs()),
                 isDamaged || (request != null && request.isDeep()),
                 host::isOverloaded);
-        awaitStep(Step.UPLOAD, new SnapshotUpload(objects, source, unnamedFiles).start(job), result -> {
+        Job.Step<?> registration = () -> {
+            new ChangelogIndex(objects.store(), host.getApplicationId()).addChangelog(location.changelogId());
+            return true;
+        };
+        awaitStep(Step.UPLOAD, new SnapshotUpload(objects, source, unnamedFiles).start(job, registration), result -> {
             releaseCheckpoint();
             uploaded = result;
             step = Step.AUDIT;
@@ -309,6 +373,11 @@ public final class SnapshotWriter implements AutoCloseable {
 
     private void finishCheck(SnapshotCheck check) {
         answerRequest("");
+        savedImportOffset = host.sumImportOffsets(
+                TaskInspector.summarizeManifest(check.latest().checkpoint())
+                        .commit()
+                        .header()
+                        .progress());
         nextCheckMs = scheduling.getNowMs() + getCheckIntervalMs();
         host.permitTruncation(check.findTruncationOffset(host.getEpochMs() - host.getTruncationDelayMs()));
         awaitStep(Step.DELETE, check.deleteGarbage(job), deleted -> {
@@ -378,7 +447,16 @@ public final class SnapshotWriter implements AutoCloseable {
         }
     }
 
+    private void closeTails() {
+        if (tails != null) {
+            tails.close();
+            tails = null;
+        }
+    }
+
     private void releaseCheckpoint() {
+        closeTails();
+        logged = null;
         if (lookup != null) {
             lookup.close();
             lookup = null;

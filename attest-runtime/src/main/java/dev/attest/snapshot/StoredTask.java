@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoredTask(
         String applicationId, UUID changelogId, int partition, TaskObjects objects, SortedMap<String, Long> lengths) {
-    private static final Pattern KEY =
-            Pattern.compile("(([^/]+)/(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/(\\d{1,9})/)([^/]+)");
+    static final String CHANGELOG_ID_PATTERN = "\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+    private static final Pattern KEY = Pattern.compile("(([^/]+)/(" + CHANGELOG_ID_PATTERN + ")/(\\d{1,9})/)([^/]+)");
     private static final int BUFFER_BYTES = 256 << 10;
 
     /** Lists the tasks of {@code applicationId}, or of every application if that is null. */

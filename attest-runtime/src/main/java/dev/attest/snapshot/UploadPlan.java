@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,8 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
             List<UUID> replacedChangelogs,
             byte[] checkpoint,
             List<StoredFile> files,
+            SortedMap<String, RecordTail> tails,
+            List<String> managedInputs,
             long retiredTimeMs) {
         if (base == null) {
             boolean hasUnknownSnapshots =
@@ -77,7 +81,9 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
                     files,
                     List.of(),
                     hasUnknownSnapshots ? number : 0,
-                    replacedChangelogs);
+                    replacedChangelogs,
+                    tails,
+                    managedInputs);
         }
         List<Entry> earlier = new ArrayList<>(base.earlier());
         earlier.add(named.get(named.size() - 1));
@@ -85,6 +91,10 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
         while (retiredCount > 0 && earlier.get(retiredCount + 1).timeMs() > retiredTimeMs) {
             retiredCount--;
         }
+        SortedMap<String, RecordTail> inheritedTails = new TreeMap<>(tails);
+        base.tails()
+                .forEach((name, earlierTail) ->
+                        inheritedTails.computeIfPresent(name, (key, tail) -> tail.inheritExpired(earlierTail)));
         long firstNumber = earlier.get(retiredCount).number();
         Map<String, StoredFile> inventory = new LinkedHashMap<>();
         Stream.concat(base.inventory().stream().filter(file -> file.lastNumber() >= firstNumber), files.stream())
@@ -98,6 +108,8 @@ record UploadPlan(long number, List<Entry> named, @Nullable SnapshotManifest bas
                 List.copyOf(inventory.values()),
                 List.copyOf(earlier.subList(retiredCount, earlier.size())),
                 firstNumber > base.firstKnownNumber() ? 0 : base.firstKnownNumber(),
-                replacedChangelogs);
+                replacedChangelogs,
+                inheritedTails,
+                managedInputs);
     }
 }

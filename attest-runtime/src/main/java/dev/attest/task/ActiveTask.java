@@ -204,7 +204,7 @@ final class ActiveTask implements Participant {
     boolean processInput() {
         checkStore();
         audit.advanceRounds(store.getLastCommit(), chainMonitor.getCheckedEpoch());
-        if (growth.isRewriteDue()) {
+        if (growth.isRewriteDue() || snapshots.needsRewrite()) {
             repair.requestRewrite();
         }
         if (repair.pollTruncation()) {
@@ -510,7 +510,10 @@ final class ActiveTask implements Participant {
                 state.applyCommit(record);
                 repair.onApplied(record.record());
                 growth.recordCommit(sealedBytes);
-                snapshots.recordCommit(sealedBytes);
+                snapshots.recordCommit(
+                        record.record().getHeader().sequence(),
+                        sealedBytes,
+                        state.getEvidenceWriter().getOutputOffsets());
                 if (record.record().getHeader().sequence() == 1) {
                     store.requestCheckpoint();
                     store.runMaintenance(host.getNowMs());

@@ -75,6 +75,7 @@ final class SnapshotCopySource {
             load = new SnapshotLoad(
                     context.snapshots(),
                     context.settings().applicationId(),
+                    context.monitor().getDescription().clusterId(),
                     needed,
                     follower.getChangelog(),
                     createTarget(host));
@@ -126,7 +127,10 @@ final class SnapshotCopySource {
                     copy.wipeIfDamaged();
                     return null;
                 }
-                return reserveSpace(copy.receiveCheckpoint(checkpoint, host));
+                releaseSpace();
+                CheckpointReceiver receiver = copy.receiveCheckpoint(checkpoint, host);
+                reservedBytes = reserveSpace(receiver, context.diskSpace());
+                return receiver;
             }
 
             @Override
@@ -136,16 +140,15 @@ final class SnapshotCopySource {
         };
     }
 
-    private CheckpointReceiver reserveSpace(CheckpointReceiver receiver) {
-        releaseSpace();
+    /** Returns the reserved bytes, or closes {@code receiver} and throws {@link StoreException}. */
+    static long reserveSpace(CheckpointReceiver receiver, DiskSpace diskSpace) {
         long missingBytes =
                 receiver.getProgress().totalBytes() - receiver.getProgress().receivedBytes();
-        if (!context.diskSpace().tryReserveBytes(missingBytes)) {
+        if (!diskSpace.tryReserveBytes(missingBytes)) {
             receiver.close();
             throw new StoreException("its " + missingBytes + " bytes would leave too little free disk space", null);
         }
-        reservedBytes = missingBytes;
-        return receiver;
+        return missingBytes;
     }
 
     private void releaseSpace() {

@@ -61,6 +61,7 @@ public final class Task {
     private final LocalCopy copy;
     private final PeerCopySource peerSource;
     private final SnapshotCopySource snapshotSource;
+    private final PrefetchedCopy prefetchedCopy;
     private final SharingProof sharingProof;
     private final CheckpointServer checkpointServer;
     private final TaskReporter reporter;
@@ -89,6 +90,7 @@ public final class Task {
         changelogPartition = new TopicPartition(context.program().getTopics().getChangelog(), partition);
         copy = new LocalCopy(partition, context);
         snapshotSource = new SnapshotCopySource(partition, copy, context);
+        prefetchedCopy = new PrefetchedCopy(partition, copy, context);
         peerSource = new PeerCopySource(partition, copy, context, snapshotSource::isNeeded);
         sharingProof = new SharingProof(context.snapshots(), context.settings().applicationId(), partition);
         checkpointServer = new CheckpointServer(context.transfers(), changelogPartition, context.log());
@@ -179,6 +181,7 @@ public final class Task {
     public void close() {
         peerSource.cancelRestore();
         snapshotSource.cancelLoad();
+        prefetchedCopy.cancelPrefetch();
         copy.closeAfterError();
         reads.refuseAll(partition, PhaseName.CLOSED);
     }
@@ -221,6 +224,7 @@ public final class Task {
             host.scheduleStep(0);
         }
         phase = next;
+        prefetchedCopy.advance(phase.getName(), host);
         if (!(phase instanceof Running)) {
             reads.refuseAll(partition, phase.getName());
         }

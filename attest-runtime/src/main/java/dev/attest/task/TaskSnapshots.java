@@ -4,15 +4,26 @@ import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.Truncator;
 import dev.attest.control.ControlRecord.SnapshotRequest;
+import dev.attest.control.OutputOffsets;
+import dev.attest.execution.InputPhase;
+import dev.attest.log.InputNames;
+import dev.attest.log.Topics;
 import dev.attest.snapshot.CatalogCommitter;
 import dev.attest.snapshot.SnapshotHost;
 import dev.attest.snapshot.SnapshotWriter;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.TaskStore;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a running task to its {@link SnapshotWriter}, and truncates its changelog behind the snapshots. */
@@ -33,6 +44,7 @@ final class TaskSnapshots implements SnapshotHost, AutoCloseable {
     private final TruncationLimit limit;
     private final @Nullable SnapshotWriter writer;
     private final long firstOffset;
+    private final NavigableMap<Long, OutputOffsets> outputEndsBySequence = new TreeMap<>();
     private long committedBytes;
     private long nextReportMs = Long.MIN_VALUE;
     private long nextAuditRequestMs = Long.MIN_VALUE;
@@ -73,8 +85,67 @@ final class TaskSnapshots implements SnapshotHost, AutoCloseable {
         }
     }
 
-    void recordCommit(long byteCount) {
+    /** {@code outputEnds} are above the results of the commit {@code sequence}, and at or below all later ones. */
+    void recordCommit(long sequence, long byteCount, OutputOffsets outputEnds) {
         committedBytes += byteCount;
+        if (writer != null) {
+            CommitPoint durable = store.getDurableCommit();
+            outputEndsBySequence
+                    .headMap(durable == null ? 0 : durable.header().sequence())
+                    .clear();
+            outputEndsBySequence.put(sequence, outputEnds);
+        }
+    }
+
+    @Override
+    public Map<TopicPartition, Long> listTailEnds(CommitHeader commit) {
+        Topics topics = context.program().getTopics();
+        Map<TopicPartition, Long> endOffsets = new LinkedHashMap<>();
+        commit.progress().positions().forEach((name, position) -> {
+            TopicPartition input = InputNames.parseName(name, partition);
+            if (position.offset() > 0
+                    && topics.inputs().contains(input.topic())
+                    && !topics.managed().contains(input.topic())) {
+                endOffsets.put(input, position.offset());
+            }
+        });
+        OutputOffsets outputEnds = outputEndsBySequence.getOrDefault(commit.sequence(), OutputOffsets.EMPTY);
+        context.monitor().getDescription().topics().forEach((name, topic) -> {
+            Long endOffset = outputEnds.findOffset(topic.id());
+            if (endOffset != null && !context.ownership().control().isOutputShared(topic.id())) {
+                endOffsets.put(new TopicPartition(name, partition), endOffset);
+            }
+        });
+        return endOffsets;
+    }
+
+    @Override
+    public List<String> listManagedInputs() {
+        return context.program().getTopics().managed();
+    }
+
+    @Override
+    public long sumImportOffsets(InputProgress progress) {
+        Topics topics = context.program().getTopics();
+        return topics.managed().stream()
+                .filter(topic -> !topics.outputs().contains(topic))
+                .map(topic -> progress.positions().get(topic))
+                .mapToLong(position -> position == null ? 0 : position.offset())
+                .sum();
+    }
+
+    /**
+     * Returns whether the changelog depends on an adopted snapshot that this worker cannot replace, so that the state must be
+     * written to it.
+     */
+    boolean needsRewrite() {
+        SnapshotCatalog catalog = committer.getCatalog();
+        CommitPoint last = store.getLastCommit();
+        return catalog != null
+                && catalog.location().isAdopted()
+                && last != null
+                && last.header().rebuildStart().offset() == 0
+                && (writer == null || !writer.isShared());
     }
 
     /**
@@ -99,7 +170,10 @@ final class TaskSnapshots implements SnapshotHost, AutoCloseable {
         if (permittedOffset > 0) {
             truncateLog();
         }
-        if (last != null && host.getNowMs() >= nextReportMs && committer.isCommitted()) {
+        if (last != null
+                && host.getNowMs() >= nextReportMs
+                && committer.isCommitted()
+                && !InputPhase.isAwaitingInput(last.header().progress())) {
             nextReportMs = host.getNowMs() + REPORT_INTERVAL_MS;
             reportStatus(last.offset(), Math.max(logStart, truncatedOffset));
         }

@@ -7,6 +7,7 @@ import dev.attest.changelog.UnreadInputSearch;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlNotifier;
 import dev.attest.control.ControlReader;
+import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
@@ -32,6 +33,7 @@ import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.snapshot.RestoreSignal;
 import dev.attest.snapshot.RestoreWatch;
+import dev.attest.snapshot.TakeoverWatch;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.CopyReport;
 import dev.attest.task.DiskSpace;
@@ -74,6 +76,7 @@ final class ControlLoop extends Loop {
     private final QueryRouter queries;
     private final LostControlTail lostTail;
     private final RestoreWatch restoreWatch;
+    private final TakeoverWatch takeoverWatch;
     private final StageRemovalCheck stageRemoval;
     private final StageDrain drain;
     private volatile boolean isStopRequested;
@@ -160,6 +163,7 @@ final class ControlLoop extends Loop {
         drain = new StageDrain(context, this);
         lostTail = new LostControlTail(control, context, nonces);
         restoreWatch = new RestoreWatch(environment.snapshots(), settings.applicationId());
+        takeoverWatch = new TakeoverWatch(environment.snapshots(), settings.applicationId());
         queries = new QueryRouter(context, tasks, this);
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
     }
@@ -278,6 +282,7 @@ final class ControlLoop extends Loop {
             }
         }
         pollRestoreSignal();
+        pollTakeover();
         tasksAwaitingAgreementCount = countTasksAwaitingAgreement();
         queries.poll();
         if (isLeaving) {
@@ -312,6 +317,21 @@ final class ControlLoop extends Loop {
             LOGGER.warn("This worker restarts, as 'attest restore' requests");
             isHeld = signal.isHold();
             getRestartRequest().complete(null);
+        }
+    }
+
+    /** Halts this worker's tasks after a failover to another cluster. The next read repeats a failed append. */
+    private void pollTakeover() {
+        String reason = hasJoined && context.monitor().getFault() == null
+                ? takeoverWatch.pollTakeover(context.monitor().getChangelog().id(), this)
+                : null;
+        for (int task = 0;
+                reason != null && task < context.monitor().getChangelog().getPartitionCount();
+                task++) {
+            if (control.getTask(task).isOwner(getWorkerId())
+                    && control.getTask(task).halt() == null) {
+                var unused = context.ownership().writer().append(new ControlRecord.Halt(task, reason));
+            }
         }
     }
 

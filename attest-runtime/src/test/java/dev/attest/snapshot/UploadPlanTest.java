@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,15 @@ class UploadPlanTest {
         StoredFile file = new StoredFile(new FileReference(number, 1, 0), formatFileName(number), "", number);
         putObject(file.name(), new byte[(int) file.file().getDiskBytes()]);
         byte[] bytes = TaskObjects.encodeManifest(plan.createManifest(
-                objects.prefix(), new UUID(0, 0), 1, List.of(), new byte[0], List.of(file), retiredTimeMs));
+                objects.prefix(),
+                new UUID(0, 0),
+                1,
+                List.of(),
+                new byte[0],
+                List.of(file),
+                new TreeMap<>(),
+                List.of(),
+                retiredTimeMs));
         Entry entry = new Entry(
                 number,
                 new RebuildStart(number, number),

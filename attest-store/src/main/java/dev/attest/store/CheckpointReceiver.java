@@ -2,6 +2,7 @@ package dev.attest.store;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the files of a {@link PinnedCheckpoint} beside those of a closed task, in background jobs. Whenever it ends, the
@@ -28,9 +29,10 @@ public interface CheckpointReceiver extends AutoCloseable {
     /**
      * Starts to verify every entry of every file, and to publish the manifest if they pass.
      *
-     * @param logged the changelog's record at the offset of {@link #getCommit}
+     * @param logged the changelog's record at the offset of {@link #getCommit}. It is null for a prefetch, which has only
+     *     the digests in its manifest
      */
-    void verifyAndPublish(CommitRecord logged);
+    void verifyAndPublish(@Nullable CommitRecord logged);
 
     /** While set, the verification sleeps before each read. */
     void setThrottled(boolean isThrottled);

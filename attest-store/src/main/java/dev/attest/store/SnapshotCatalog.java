@@ -1,6 +1,7 @@
 package dev.attest.store;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,23 @@ public record SnapshotCatalog(Location location, List<Entry> snapshots, Response
      *
      * @param changelogId the topic ID that their offsets refer to
      * @param isShared whether the store outlasts a worker, and every worker can read it
+     * @param sourceChangelogId present if a restore has adopted the only snapshot from that changelog. Its entry then names the
+     *     restore's commit, which has the snapshot's state and no section
      */
-    public record Location(String uri, UUID changelogId, boolean isShared) {}
+    public record Location(String uri, UUID changelogId, boolean isShared, Optional<UUID> sourceChangelogId) {
+        public Location(String uri, UUID changelogId, boolean isShared) {
+            this(uri, changelogId, isShared, Optional.empty());
+        }
+
+        /** Returns the topic ID in the names of the objects. */
+        public UUID getStoredChangelogId() {
+            return sourceChangelogId.orElse(changelogId);
+        }
+
+        public boolean isAdopted() {
+            return sourceChangelogId.isPresent();
+        }
+    }
 
     /**
      * One snapshot.
@@ -40,6 +56,14 @@ public record SnapshotCatalog(Location location, List<Entry> snapshots, Response
 
     public static @Nullable SnapshotCatalog fromCommit(@Nullable CommitHeader commit) {
         return commit == null ? null : commit.progress().findField(FIELD);
+    }
+
+    /** Returns whether {@code commit} is the one with which a restore has adopted a snapshot. */
+    public static boolean isAdoption(CommitHeader commit) {
+        SnapshotCatalog catalog = fromCommit(commit);
+        return catalog != null
+                && catalog.location.isAdopted()
+                && catalog.snapshots.get(0).start().sequence() == commit.sequence();
     }
 
     public @Nullable Entry findLatest() {

@@ -24,6 +24,14 @@ public interface StateDirectory extends AutoCloseable {
     CheckpointReceiver receiveCheckpoint(TaskIdentity identity, byte[] manifest, Runnable onJobDone);
 
     /**
+     * Prepares to replace the task's files in {@code prefetched/} with those of another changelog's checkpoint. The task may be
+     * open. A later {@link #receiveCheckpoint} takes the files that it needs, and requires that the result is closed.
+     */
+    CheckpointReceiver prefetchCheckpoint(byte[] manifest, Runnable onJobDone);
+
+    void deletePrefetchedFiles(int partition);
+
+    /**
      * Moves the files of a closed task to {@code set-aside/<topic ID>/} if they belong to one of {@code changelogIds}, and returns
      * whether it has.
      */

@@ -112,6 +112,17 @@ public final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
         return scheduling;
     }
 
+    /** The threads mostly wait for Kafka. */
+    @Override
+    public int getMaxThreadCount() {
+        return Math.min(64, 4 * Runtime.getRuntime().availableProcessors());
+    }
+
+    @Override
+    public RecoveryEnvironment forkEnvironment() {
+        return new KafkaRecoveryEnvironment(connection);
+    }
+
     @Override
     public Clock getClock() {
         return Clock.SYSTEM;
@@ -179,7 +190,8 @@ public final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
                         ImportContent::hasRows,
                         ImportContent::hasTotals,
                         ImportContent::visitIds,
-                        ImportContent::readLastOpening),
+                        ImportContent::readLastOpening,
+                        PaymentResults::encodeImport),
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
                 PaymentResults::extractDecision,

@@ -29,14 +29,19 @@ import picocli.CommandLine.Option;
 @Command(
         name = "restore",
         description =
-                "Restores an application from its snapshots after the loss of its disks or internal topics, while its workers run."
-                        + " Returns when every task is live. See docs/snapshots.md.")
+                "Restores an application from its snapshots after the loss of its disks or internal topics, or on another cluster, while its workers run."
+                        + " Returns when every task is live. See docs/snapshots.md and docs/regions.md.")
 public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
     @Option(names = "--from", required = true, paramLabel = "URI", description = "The snapshot store.")
     String storeUri = "";
+
+    @Option(
+            names = "--source-stopped",
+            description = "For a failover: states that the other cluster's workers and the mirror have stopped.")
+    boolean isSourceStopped;
 
     @Option(
             names = "--accept",
@@ -59,8 +64,11 @@ public final class RestoreCommand implements Callable<Integer> {
             connection.setSetting(AttestConfig.SNAPSHOT_STORE, storeUri);
             AttestConfig config = connection.createReachableConfig();
             KafkaRecoveryEnvironment environment = new KafkaRecoveryEnvironment(connection);
-            Restoration restoration =
-                    new Restoration(environment, new Recovery(environment, Set.copyOf(acceptedHashes)), store);
+            Restoration restoration = new Restoration(
+                    environment,
+                    new Recovery(environment, Set.copyOf(acceptedHashes)),
+                    ObjectStores.parseUri(storeUri),
+                    store);
             var unused = restoration.listStoredTasks();
             restoration.createTopics();
             requireNoSuccessor();
@@ -68,6 +76,7 @@ public final class RestoreCommand implements Callable<Integer> {
             try (StatusSource status = new StatusSource(config)) {
                 restoration.restoreTasks(
                         scratch.path(),
+                        isSourceStopped,
                         () -> status.readStatus().tasks().stream()
                                 .map(RestoreCommand::describeTask)
                                 .toList(),

@@ -68,6 +68,11 @@ final class RecoverProcess implements RecoveryEnvironment {
         }
     }
 
+    /** Crashes the process in its wait number {@code pauseCount} after it has begun to write. */
+    void scheduleCrash(long pauseCount) {
+        remainingPauseCount = pauseCount;
+    }
+
     void setPublishedOffsets(Map<TopicPartition, Long> offsets) {
         publishedOffsets = offsets;
     }
@@ -201,7 +206,8 @@ final class RecoverProcess implements RecoveryEnvironment {
                         ImportContent::hasRows,
                         ImportContent::hasTotals,
                         ImportContent::visitIds,
-                        ImportContent::readLastOpening),
+                        ImportContent::readLastOpening,
+                        PaymentResults::encodeImport),
                 PaymentResults.RESULT_PATTERN,
                 PaymentResults::parsePaymentId,
                 PaymentResults::extractDecision,

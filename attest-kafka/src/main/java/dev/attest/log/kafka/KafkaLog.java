@@ -32,6 +32,7 @@ import dev.attest.log.kafka.protocol.KafkaProducerTransport;
 import dev.attest.log.kafka.protocol.LeaderConfirmation;
 import dev.attest.log.kafka.protocol.OffsetLookup;
 import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.TimestampLookup;
 import dev.attest.log.transaction.ProducerThrottle;
 import dev.attest.log.transaction.ProducerWriter;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -314,6 +316,13 @@ public final class KafkaLog implements Log {
                         .thenCombine(
                                 OffsetLookup.HIGH_WATERMARK.getOffset(requests, partition),
                                 (start, end) -> new OffsetRange(start, Math.max(start, end))));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findOffsetForTime(TopicPartition partition, long timestampMs) {
+        return Futures.translateFailure(
+                "find the offset of " + partition + " for the timestamp " + timestampMs,
+                () -> TimestampLookup.findOffset(requests, partition, timestampMs));
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.attest.store.table.JobContext;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointInstaller implements CheckpointReceiver {
     private final SharedResources shared;
     private final TaskDirectory directory;
+    private final TaskDirectory prefetchDirectory;
+    private final boolean isPrefetch;
+
+    /** The files whose entries an earlier prefetch has verified. */
+    private final Set<FileReference> prefetchedFiles;
+
     private final byte[] manifestBytes;
     private final Manifest manifest;
     private final Runnable onJobDone;
@@ -37,22 +44,29 @@ final class CheckpointInstaller implements CheckpointReceiver {
     private boolean isClosed;
     private volatile boolean isThrottled;
 
-    /** Changes no file. */
+    /** Changes no file of the task. Without {@code taskDirectory}, it prefetches the checkpoint. */
     CheckpointInstaller(
             SharedResources shared,
             TaskIdentity identity,
-            TaskDirectory directory,
+            @Nullable TaskDirectory taskDirectory,
+            TaskDirectory prefetchDirectory,
             byte[] manifestBytes,
             Runnable onJobDone,
             Runnable onClose) {
         this.shared = shared;
-        this.directory = directory;
+        this.prefetchDirectory = prefetchDirectory;
+        isPrefetch = taskDirectory == null;
+        directory = Objects.requireNonNullElse(taskDirectory, prefetchDirectory);
         this.manifestBytes = manifestBytes;
         this.onJobDone = onJobDone;
         this.onClose = onClose;
         manifest = Manifest.decode(manifestBytes);
-        checkManifest(manifest, identity, directory.readManifest());
-        List<FileReference> missingFiles = directory.selectMissingFiles(manifest.listFiles());
+        checkManifest(manifest, identity, isPrefetch ? null : directory.readManifest());
+        List<FileReference> absentFiles = directory.selectMissingFiles(manifest.listFiles());
+        prefetchedFiles = prefetchDirectory.selectPublishedFiles(isPrefetch ? manifest.listFiles() : absentFiles);
+        List<FileReference> missingFiles = absentFiles.stream()
+                .filter(file -> !prefetchedFiles.contains(file))
+                .toList();
         totalBytes = sumBytes(manifest.listFiles());
         receivedBytes.set(totalBytes - sumBytes(missingFiles));
         writer = new ChunkWriter(directory, missingFiles);
@@ -114,10 +128,7 @@ final class CheckpointInstaller implements CheckpointReceiver {
     @Override
     public void writeChunks(List<ByteBuffer> contents) {
         startJob(JobQueue.Priority.TRANSFER, context -> {
-            if (!hasWrittenOffer) {
-                hasWrittenOffer = true;
-                directory.writeOffer(manifestBytes);
-            }
+            writeOffer();
             for (ByteBuffer content : contents) {
                 context.checkCancelled();
                 receivedBytes.addAndGet(content.remaining());
@@ -126,12 +137,32 @@ final class CheckpointInstaller implements CheckpointReceiver {
         });
     }
 
+    private void writeOffer() {
+        if (!hasWrittenOffer) {
+            hasWrittenOffer = true;
+            directory.writeOffer(manifestBytes);
+            if (!isPrefetch) {
+                directory.takeFiles(prefetchDirectory, prefetchedFiles);
+            }
+        }
+    }
+
     @Override
-    public void verifyAndPublish(CommitRecord logged) {
+    public void verifyAndPublish(@Nullable CommitRecord logged) {
+        if (isPrefetch != (logged == null)) {
+            throw new IllegalArgumentException("logged must be null for a prefetch, and only then");
+        }
         startJob(JobQueue.Priority.TRANSFER_VERIFICATION, context -> {
+            if (!prefetchedFiles.isEmpty()) {
+                writeOffer();
+            }
+            if (logged == null) {
+                publishPrefetch(context);
+                return;
+            }
             AtomicReference<Manifest> proven = new AtomicReference<>();
             Consumer<TaskState> contentCheck = state -> {
-                TaskInspector.verifyEntries(state);
+                verifyEntries(state);
                 TaskInspector.verifyAgainstLog(state.describeContent(manifest.identity()), logged);
                 proven.set(TransferredRebuildStart.createProvenManifest(manifest, state, (EncodedCommitRecord) logged));
             };
@@ -139,6 +170,29 @@ final class CheckpointInstaller implements CheckpointReceiver {
                     shared.fileSystem(), manifest, file -> openObservedFile(file, context), contentCheck);
             directory.publishManifest(Objects.requireNonNull(proven.get()).encode());
         });
+    }
+
+    private void verifyEntries(TaskState state) {
+        if (prefetchedFiles.isEmpty()) {
+            TaskInspector.verifyEntries(state);
+        } else {
+            state.getStores()
+                    .forEach(store ->
+                            store.table().verifyNewContent(file -> !prefetchedFiles.contains(file.getReference())));
+        }
+    }
+
+    private void publishPrefetch(JobContext context) {
+        try {
+            TaskInspector.verifyFiles(
+                    shared.fileSystem(), manifest, file -> openObservedFile(file, context), this::verifyEntries);
+        } catch (CorruptionException e) {
+            // The next prefetch downloads every file again.
+            directory.wipe();
+            throw e;
+        }
+        directory.publishManifest(manifestBytes);
+        directory.deleteUnnamedFiles(manifest.listFiles());
     }
 
     @Override

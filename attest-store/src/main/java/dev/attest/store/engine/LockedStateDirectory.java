@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,7 @@ public final class LockedStateDirectory implements StateDirectory {
     private final Set<Integer> syncedPartitions = ConcurrentHashMap.newKeySet();
     private final UUID directoryId;
 
-    /** The action that closes the store or receiver of each open task. */
+    /** The action that closes the store or receiver of each open task. The key of a prefetch is {@code ~partition}. */
     private final Map<Integer, Runnable> openTasks = new TreeMap<>();
 
     private final Map<Integer, LocalTaskStore> preloadedTasks = new ConcurrentSkipListMap<>();
@@ -156,22 +157,48 @@ public final class LockedStateDirectory implements StateDirectory {
 
     @Override
     public CheckpointReceiver receiveCheckpoint(TaskIdentity identity, byte[] manifest, Runnable onJobDone) {
-        int partition = identity.partition();
-        reserveTask(partition);
+        return openReceiver(
+                identity.partition(), identity, createTaskDirectory(identity.partition()), manifest, onJobDone);
+    }
+
+    @Override
+    public CheckpointReceiver prefetchCheckpoint(byte[] manifest, Runnable onJobDone) {
+        TaskIdentity identity = Manifest.decode(manifest).identity();
+        return openReceiver(~identity.partition(), identity, null, manifest, onJobDone);
+    }
+
+    @Override
+    public void deletePrefetchedFiles(int partition) {
+        createPrefetchDirectory(partition).wipe();
+    }
+
+    /** {@code directory} is null for a prefetch. */
+    private CheckpointReceiver openReceiver(
+            int taskKey,
+            TaskIdentity identity,
+            @Nullable TaskDirectory directory,
+            byte[] manifest,
+            Runnable onJobDone) {
+        reserveTask(taskKey);
         try {
             CheckpointReceiver receiver = new CheckpointInstaller(
                     shared,
                     identity,
-                    createTaskDirectory(partition),
+                    directory,
+                    createPrefetchDirectory(identity.partition()),
                     manifest,
                     onJobDone,
-                    () -> releaseTask(partition));
-            setCloseAction(partition, receiver::close);
+                    () -> releaseTask(taskKey));
+            setCloseAction(taskKey, receiver::close);
             return receiver;
         } catch (RuntimeException e) {
-            releaseTask(partition);
+            releaseTask(taskKey);
             throw e;
         }
+    }
+
+    private TaskDirectory createPrefetchDirectory(int partition) {
+        return new TaskDirectory(shared.fileSystem(), path.resolve("prefetched"), partition);
     }
 
     private LocalTaskStore createStore(TaskIdentity identity) {

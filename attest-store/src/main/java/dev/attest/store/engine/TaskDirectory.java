@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -115,6 +116,32 @@ final class TaskDirectory {
                     .toList();
         } catch (IOException e) {
             throw describeFailure("list the files", e);
+        }
+    }
+
+    /** Returns those of {@code files} that exist and that the manifest names. A damaged manifest names none. */
+    Set<FileReference> selectPublishedFiles(List<FileReference> files) {
+        try {
+            Set<FileReference> published = new LinkedHashSet<>(listNamedFiles());
+            published.retainAll(files);
+            if (!published.isEmpty()) {
+                selectMissingFiles(files).forEach(published::remove);
+            }
+            return published;
+        } catch (CorruptionException e) {
+            deleteManifest();
+            return Set.of();
+        }
+    }
+
+    /** Moves {@code files} to this directory, which has an offer that names them. */
+    void takeFiles(TaskDirectory source, Set<FileReference> files) {
+        try {
+            for (FileReference file : files) {
+                fileSystem.rename(source.path.resolve(file.getFileName()), path.resolve(file.getFileName()));
+            }
+        } catch (IOException e) {
+            throw describeFailure("take the files of " + source.path, e);
         }
     }
 

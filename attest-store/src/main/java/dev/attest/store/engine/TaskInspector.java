@@ -1,10 +1,12 @@
 package dev.attest.store.engine;
 
 import dev.attest.store.CheckpointSummary;
+import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
+import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskReport;
@@ -45,6 +47,22 @@ public final class TaskInspector {
     public static CheckpointSummary summarizeManifest(byte[] bytes) {
         Manifest manifest = Manifest.decode(bytes);
         return new CheckpointSummary(manifest.identity(), manifest.getCommit());
+    }
+
+    /**
+     * Returns the manifest of the same files as the state at {@code adoption}, a commit of {@code identity}. Only a {@link
+     * dev.attest.store.CheckpointReceiver} may publish it, which proves that and replaces the rebuild marks.
+     */
+    public static byte[] adoptManifest(byte[] bytes, TaskIdentity identity, CommitPoint adoption) {
+        RebuildStart start = adoption.header().rebuildStart();
+        List<Manifest.TableEntry> tables = Manifest.decode(bytes).tables().stream()
+                .map(table -> table.definition().kind() == StoreDefinition.Kind.KEY_VALUE
+                        ? new Manifest.TableEntry(
+                                table.definition(), table.files(), KeyValueTable.replaceSweep(table.section(), start))
+                        : table)
+                .toList();
+        return new Manifest(identity, new AppliedRange(start.sequence(), adoption, /* isPartial= */ false), tables)
+                .encode();
     }
 
     /** Returns the partitions that have a manifest, in ascending order. */

@@ -23,7 +23,7 @@ public interface FileSystem {
     /** Opens {@code file}, or throws {@link java.nio.file.NoSuchFileException}. After its deletion, reads can fail. */
     ReadableFile openFile(Path file) throws IOException;
 
-    /** Atomically replaces {@code target}. Only a directory may move to another parent. */
+    /** Atomically replaces {@code target}. After a power loss, a file that has moved to another parent can be in both or none, until both are synced. */
     void rename(Path source, Path target) throws IOException;
 
     /** Deletes a file or an empty directory if it exists. */

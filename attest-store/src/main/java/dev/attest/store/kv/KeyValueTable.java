@@ -83,6 +83,17 @@ public final class KeyValueTable implements Table {
                 : SweepState.readFrom(section, commit.sequence());
     }
 
+    /** Returns the manifest's {@code section} of a complete table, as if its last sweep had begun at {@code start} and ended. */
+    public static byte[] replaceSweep(byte[] section, RebuildStart start) {
+        ByteReader input = new ByteReader(section);
+        ByteWriter output = new ByteWriter(section.length);
+        output.writeVarLong(Math.min(input.readVarLong(), start.sequence()));
+        output.writeByte(input.readVarIntAtMost(1));
+        new SweepState(SweepState.readFrom(input, 0).content, start).writeTo(output, 0);
+        output.writeBytes(section, input.getPosition(), input.getRemaining());
+        return output.toByteArray();
+    }
+
     /** Returns the count and digest that {@code section} states. */
     public static TableSummary readSummary(ByteReader section) {
         ContentSummary content = section.getRemaining() == 0 ? new ContentSummary() : ContentSummary.readFrom(section);

@@ -143,7 +143,8 @@ public final class SimulatedFileSystem implements FileSystem {
                 getParent(source).change(getName(source), null, node);
                 getParent(source).sync();
             } else {
-                throw new IllegalArgumentException(source + " and " + target + " are in different directories");
+                getParent(target).change(null, getName(target), node);
+                getParent(source).change(getName(source), null, node);
             }
         }
     }

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -216,6 +217,19 @@ public final class SimulatedLog implements Log {
                 new Route(Route.Kind.ADMIN, partition),
                 DELIVERY_TIMEOUT_MS,
                 createLeaderHandler(partition, SimulatedPartition::getOffsets));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findOffsetForTime(TopicPartition partition, long timestampMs) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(
+                        partition,
+                        leader -> leader.readUncommitted(leader.getOffsets().start()).stream()
+                                .filter(record -> record.timestamp() >= timestampMs)
+                                .mapToLong(record -> record.offset())
+                                .findFirst()));
     }
 
     @Override

@@ -217,9 +217,18 @@ public final class PaymentsWorkload implements Workload {
 
     /** Lets the workers that start from now on wait for a cut-over. */
     public void awaitCutover() {
+        awaitCutover(1);
+    }
+
+    /** Like {@link #awaitCutover()}, with {@code windowFactor} times the model's window. */
+    public void awaitCutover(int windowFactor) {
         program = new ApplicationProgram(
                 Payments.createApplication(
-                        INPUT_TOPIC, OUTPUT_TOPIC, window, Partitioner.LEARNED, /* awaitsHandover= */ true),
+                        INPUT_TOPIC,
+                        OUTPUT_TOPIC,
+                        window.multipliedBy(windowFactor),
+                        Partitioner.LEARNED,
+                        /* awaitsHandover= */ true),
                 APPLICATION_ID);
     }
 

@@ -31,6 +31,19 @@ public enum OffsetLookup implements RequestType<TopicPartition, Long> {
 
     @Override
     public AbstractRequest.Builder<?> createRequest(List<TopicPartition> inputs, BrokerConnections connections) {
+        return createRequest(
+                inputs,
+                switch (this) {
+                    case LOG_START -> ListOffsetsRequest.EARLIEST_TIMESTAMP;
+                    case LOCAL_LOG_START -> ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
+                    case HIGH_WATERMARK, LAST_STABLE -> ListOffsetsRequest.LATEST_TIMESTAMP;
+                },
+                this == LAST_STABLE ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED,
+                connections);
+    }
+
+    static AbstractRequest.Builder<?> createRequest(
+            List<TopicPartition> inputs, long timestampMs, IsolationLevel isolation, BrokerConnections connections) {
         Map<TopicPartition, ListOffsetsPartition> partitions = new HashMap<>();
         for (TopicPartition partition : inputs) {
             partitions.put(
@@ -42,16 +55,9 @@ public enum OffsetLookup implements RequestType<TopicPartition, Long> {
                                     .currentLeader(partition)
                                     .epoch
                                     .orElse(-1))
-                            .setTimestamp(
-                                    switch (this) {
-                                        case LOG_START -> ListOffsetsRequest.EARLIEST_TIMESTAMP;
-                                        case LOCAL_LOG_START -> ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
-                                        case HIGH_WATERMARK, LAST_STABLE -> ListOffsetsRequest.LATEST_TIMESTAMP;
-                                    }));
+                            .setTimestamp(timestampMs));
         }
-        return ListOffsetsRequest.Builder.forConsumer(
-                        /* requireTimestamp= */ false,
-                        this == LAST_STABLE ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED)
+        return ListOffsetsRequest.Builder.forConsumer(/* requireTimestamp= */ false, isolation)
                 .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(partitions))
                 .setTimeoutMs(connections.getMaxRequestTimeoutMs());
     }

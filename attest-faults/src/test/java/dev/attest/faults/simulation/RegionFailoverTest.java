@@ -1,0 +1,498 @@
+package dev.attest.faults.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.attest.api.Partitioner;
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.plan.AcceptanceRequiredException;
+import dev.attest.plan.Loss;
+import dev.attest.plan.Plan;
+import dev.attest.recovery.MoveInput;
+import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.SnapshotSource;
+import dev.attest.runtime.SnapshotSettings;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Chosen states of a mirror, and mistakes of the operator, in a failover of the payments job. */
+class RegionFailoverTest {
+    private static final TopicPartition INPUT = new TopicPartition(Region.INPUT, 0);
+    private static final TopicPartition OUTPUT = new TopicPartition(Region.OUTPUT, 0);
+    private static final long NO_CRASH = Long.MAX_VALUE;
+
+    private final List<String> printedLines = new ArrayList<>();
+    private FailoverRun run;
+
+    private void startRegions(int taskCount) {
+        run = new FailoverRun(/* seed= */ 7, taskCount, taskCount);
+        run.recorder.addInvariant(event -> {
+            if (event instanceof Event.Noted noted && noted.name().equals(RecoverProcess.PRINTED_LINE)) {
+                printedLines.add(noted.detail());
+            }
+        });
+        run.startTarget();
+        run.waitForRunningTasks(run.target);
+    }
+
+    /** Gives the source more records than a tail has, a snapshot of them, and the target their copies. */
+    private void mirrorUpToSnapshot() {
+        startRegions(1);
+        run.sendPayments(run.source, 1_500);
+        takeSnapshot();
+        run.mirrorAll();
+    }
+
+    private void takeSnapshot() {
+        run.runUntil(run.source::hasAllResults, run.source);
+        run.waitForSnapshots();
+        run.waitForSnapshots();
+    }
+
+    private void processWithoutSnapshot(int paymentCount) {
+        run.bucket.setInterceptor((process, operation, key, call) -> {
+            if (operation == SimulatedBucket.Operation.PUT
+                    && run.source.fleet.listProcesses().contains(process)) {
+                throw new IOException("the store is read-only");
+            }
+            call.apply();
+        });
+        run.runFor(1_000);
+        run.sendPayments(run.source, paymentCount);
+        run.runUntil(run.source::hasAllResults, run.source);
+    }
+
+    private void restoreTasks(String... acceptedHashes) {
+        assertThat(run.target.runRestore(/* isSourceStopped= */ true, Set.of(acceptedHashes), NO_CRASH))
+                .isTrue();
+    }
+
+    private void failOver() {
+        run.stopSource();
+        restoreTasks();
+        run.bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
+        run.checkTarget();
+    }
+
+    private Plan expectPlan(Loss.Kind... kinds) {
+        run.stopSource();
+        Plan plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan();
+        assertThat(plan.losses()).extracting(Loss::kind).containsExactlyInAnyOrder(kinds);
+        assertThat(run.bucket.objects.keySet()).noneMatch(key -> key.endsWith(".takeover"));
+        return plan;
+    }
+
+    private SimulatedPartition getPartition(Region region, TopicPartition partition) {
+        return region.getCluster().getPartition(partition);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 100, 100, 0", "100, 40, 40, 0", "40, 100, 40, 60", "0, 100, 0, 100", "100, 0, 0, 0"})
+    void topicsLagIndependently(int inputCount, int resultCount, int replayCount, int importCount) {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.INPUT, inputCount);
+        run.mirrorTopic(Region.OUTPUT, resultCount);
+        run.sendPayments(run.target, 20);
+        failOver();
+        assertThat(printedLines)
+                .anyMatch(line -> line.endsWith(
+                        "a replay of " + replayCount + " records, and " + importCount + " further mirrored results"));
+    }
+
+    private void interleaveProducers() {
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.OUTPUT, 80);
+        for (int round = 0; round < 3; round++) {
+            run.mirrorTopic(Region.INPUT, 20);
+            run.sendPayments(run.target, 5);
+        }
+    }
+
+    @Test
+    void producersSwitchBeforeTheMirrorStops() {
+        mirrorUpToSnapshot();
+        interleaveProducers();
+        failOver();
+        assertThat(printedLines)
+                .anyMatch(line -> line.endsWith("a replay of 20 records, and 60 further mirrored results"));
+    }
+
+    @Test
+    void commandCanCrashInEveryWait() {
+        mirrorUpToSnapshot();
+        interleaveProducers();
+        run.stopSource();
+        int crashCount = 0;
+        while (!run.target.runRestore(/* isSourceStopped= */ true, Set.of(), crashCount)) {
+            crashCount++;
+        }
+        assertThat(crashCount).isGreaterThan(30);
+        run.checkTarget();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Region.INPUT, Region.OUTPUT})
+    void earlierSnapshotServesAMirrorThatIsBehindTheLatest(String completeTopic) {
+        mirrorUpToSnapshot();
+        run.sendPayments(run.source, 100);
+        takeSnapshot();
+        run.mirrorTopic(Region.INPUT, 99);
+        run.mirrorTopic(Region.OUTPUT, 99);
+        run.mirrorTopic(completeTopic, 1);
+        failOver();
+    }
+
+    @Test
+    void waitingWorkersHaveTheFilesAndLeaveTheSourcesObjects() {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(10);
+        run.runFor(5_000);
+        run.stopSource();
+        Set<String> sourceKeys = Set.copyOf(run.bucket.objects.keySet());
+        assertThat(sourceKeys).anyMatch(key -> key.endsWith(".run"));
+        run.bucket.setInterceptor((process, operation, key, call) -> {
+            if (sourceKeys.contains(key) && key.endsWith(".run")) {
+                run.recorder.recordViolation("FilesArePrefetched", operation + " " + key, null);
+            }
+            call.apply();
+        });
+        restoreTasks();
+        run.checkTarget();
+        run.waitForSnapshots();
+        run.waitForSnapshots();
+
+        assertThat(run.bucket.objects.keySet()).containsAll(sourceKeys);
+        assertThat(run.target.fleet.listEnabled().stream()
+                        .filter(machine -> !machine.getProcess()
+                                .getStatus()
+                                .report()
+                                .copies()
+                                .isEmpty())
+                        .flatMap(machine -> machine.getDisk().device().listFiles().stream()))
+                .noneMatch(file -> file.toString().contains("prefetched"));
+    }
+
+    @Test
+    void earlierSnapshotReplacesOneThatNoWorkerCanLoad() {
+        mirrorUpToSnapshot();
+        Set<String> earlierKeys = Set.copyOf(run.bucket.objects.keySet());
+        run.sendPayments(run.source, 100);
+        takeSnapshot();
+        run.mirrorAll();
+        run.stopSource();
+        run.bucket.objects.replaceAll(
+                (key, bytes) -> key.endsWith(".run") && !earlierKeys.contains(key) ? new byte[bytes.length] : bytes);
+        loseDisks(run.target);
+        failOver();
+        assertThat(printedLines).anyMatch(line -> line.contains("is damaged"));
+    }
+
+    private void loseDisks(Region region) {
+        region.fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(1)));
+    }
+
+    @Test
+    void workersWithoutAStoreWriteTheStateToTheChangelog() {
+        mirrorUpToSnapshot();
+        run.stopSource();
+        run.bucket.setSettings(process -> SnapshotSettings.DEFAULT);
+        loseDisks(run.target);
+        failOver();
+        run.bucket.objects.clear();
+        loseDisks(run.target);
+        run.checkTarget();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 20", "false, 0"})
+    void secondRegionCanBeRestoredInPlace(boolean hasOwnSnapshot, int laterCount) {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.OUTPUT, 100);
+        run.mirrorTopic(Region.INPUT, 20);
+        run.sendPayments(run.target, laterCount);
+        run.mirrorTopic(Region.INPUT, 20);
+        run.stopSource();
+        run.source = run.target;
+        if (!hasOwnSnapshot) {
+            processWithoutSnapshot(0);
+        }
+        restoreTasks();
+        if (hasOwnSnapshot) {
+            run.bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
+            takeSnapshot();
+            processWithoutSnapshot(laterCount);
+        }
+        run.target.getCluster().createTopic(run.target.environment.getTopics().getChangelog(), 1, 1 << 20);
+        run.target.stopWorkers();
+        loseDisks(run.target);
+        run.target.createProcess().runCommand(Set.of(), recovery -> recovery.pinTopics());
+        run.target.startWorkers();
+        restoreTasks();
+        run.checkTarget();
+    }
+
+    @Test
+    void grownInputFailsOver() {
+        run = new FailoverRun(/* seed= */ 7, 2, 2);
+        run.sendPayments(run.source, 200);
+        IntStream.range(0, 2).forEach(index -> run.source.getCluster().addPartition(Region.INPUT));
+        run.runFor(40_000);
+        run.sendPayments(run.source, 200);
+        takeSnapshot();
+        run.startTarget();
+        run.mirrorAll();
+        interleaveProducers();
+        failOver();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleTaskFailsOverAfterRetention(boolean hasMirrorDeleted) {
+        mirrorUpToSnapshot();
+        int resultCount = run.target.readRecords(Region.OUTPUT, 0).size();
+        for (Region region : hasMirrorDeleted ? List.of(run.source, run.target) : List.of(run.source)) {
+            for (TopicPartition name : List.of(INPUT, OUTPUT)) {
+                getPartition(region, name)
+                        .deleteBefore(getPartition(region, name).getOffsets().end());
+            }
+        }
+        run.waitForSnapshots();
+        Set<String> earlierKeys = Set.copyOf(run.bucket.objects.keySet());
+        run.waitForSnapshots();
+        run.stopSource();
+        run.bucket.objects.keySet().removeIf(key -> key.endsWith(".confirmed") && earlierKeys.contains(key));
+        run.sendPayments(run.target, 3);
+        restoreTasks();
+        run.runFor(5_000);
+        assertThat(run.target.readRecords(Region.OUTPUT, 0)).hasSize(3 + (hasMirrorDeleted ? 0 : resultCount));
+    }
+
+    @Test
+    void importTriggersASnapshotThatTakesItAlong() {
+        startRegions(1);
+        run.bucket.setSettings(process -> new SnapshotSettings(Region.STORE, false, 200_000, FailoverRun.RETENTION_MS));
+        run.sendPayments(run.source, 10);
+        run.source.fleet.crashAll(/* isPowerLoss= */ false);
+        run.waitForSnapshots(300_000);
+        ProducerRecord<byte[], byte[]> batch = ((PaymentsWorkload) run.source.environment.workload()).createImport(0);
+        run.source.getCluster().append(batch);
+        run.waitForSnapshots(10_000);
+        run.mirrorAll();
+        failOver();
+
+        List<String> keys = new ArrayList<>();
+        run.recorder.addInvariant(event -> {
+            if (event instanceof Event.StateRead read) {
+                read.state()
+                        .getKeyValueStore("totals")
+                        .scan(new byte[0], null, 1_000)
+                        .forEach(entry -> keys.add(new String(entry.getKey(), UTF_8)));
+            }
+        });
+        run.target.fleet.listProcesses().forEach(process -> process.readCommitted(0));
+        run.runFor(1_000);
+        assertThat(keys).anyMatch(key -> key.contains("imported-0"));
+    }
+
+    @Test
+    void importOfASnapshotThatTheMirrorHasNotReachedIsAPrintedLoss() {
+        mirrorUpToSnapshot();
+        run.sendPayments(run.source, 10);
+        run.source.getCluster().append(((PaymentsWorkload) run.source.environment.workload()).createImport(0));
+        takeSnapshot();
+        restoreTasks(expectPlan(Loss.Kind.MISSING_IMPORTS).computeHash());
+        run.checkTarget();
+    }
+
+    @Test
+    void repeatedInputOfTheMirrorIsAPrintedLoss() {
+        mirrorUpToSnapshot();
+        long offset = getPartition(run.source, INPUT).getOffsets().end();
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.INPUT, 50);
+        run.mirror.rewindTo(INPUT, offset + 20);
+        run.mirrorAll();
+        expectPlan(Loss.Kind.UNVERIFIED_RESULTS);
+    }
+
+    @Test
+    void repeatedResultsOfTheMirrorAreAPrintedLossThatLeavesRightTotals() {
+        mirrorUpToSnapshot();
+        long offset = getPartition(run.source, OUTPUT).getOffsets().end();
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.OUTPUT, 50);
+        run.mirror.rewindTo(OUTPUT, offset + 20);
+        run.mirrorAll();
+        restoreTasks(expectPlan(Loss.Kind.REPEATED_RESULTS).computeHash());
+        run.sendPayments(run.target, 50);
+        run.runFor(5_000);
+
+        List<ConsumerRecord<byte[], byte[]>> results = run.target.readRecords(Region.OUTPUT, 0);
+        List<Integer> numbers = PaymentLedger.listNumbers(results);
+        List<ConsumerRecord<byte[], byte[]>> distinct = IntStream.range(0, results.size())
+                .filter(index -> numbers.indexOf(numbers.get(index)) == index)
+                .mapToObj(results::get)
+                .toList();
+        assertThat(distinct).hasSize(1_650);
+        run.ledger.checkResults(distinct);
+    }
+
+    @Test
+    void unmirroredOutputIsAPrintedLoss() {
+        startRegions(1);
+        run.sendPayments(run.source, 50);
+        deleteSnapshotsAndTakeOne();
+        run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
+        restoreTasks(expectPlan(Loss.Kind.MISSING_RESULTS, Loss.Kind.REPEATED_RESULTS)
+                .computeHash());
+        run.sendPayments(run.target, 20);
+        run.runFor(5_000);
+
+        List<ConsumerRecord<byte[], byte[]>> results = new ArrayList<>(run.source.readRecords(Region.OUTPUT, 0));
+        results.addAll(run.target.readRecords(Region.OUTPUT, 0));
+        assertThat(results).hasSize(70);
+        run.ledger.checkResults(results);
+    }
+
+    private void deleteSnapshotsAndTakeOne() {
+        takeSnapshot();
+        Set<String> earlierKeys = Set.copyOf(run.bucket.objects.keySet());
+        run.waitForSnapshots();
+        run.source.stopWorkers();
+        run.bucket.objects.keySet().removeIf(key -> key.endsWith(".confirmed") && earlierKeys.contains(key));
+    }
+
+    @Test
+    void operatorGivesThePositionInAnInputThatIsBehindEverySnapshot() {
+        startRegions(1);
+        run.sendPayments(run.source, 50);
+        deleteSnapshotsAndTakeOne();
+        run.mirrorTopic(Region.INPUT, 40);
+        run.mirrorTopic(Region.OUTPUT, 50);
+        String hash = expectPlan(Loss.Kind.UNVERIFIED_RESULTS).computeHash();
+        assertThatThrownBy(() -> restoreTasks(hash)).hasMessageContaining("move-input");
+
+        long endOffset = getPartition(run.target, INPUT).getOffsets().end();
+        run.target
+                .createProcess()
+                .runAction(log -> MoveInput.movePositions(
+                        log,
+                        List.of(0),
+                        Map.of(Region.INPUT, endOffset),
+                        /* keepsOffsets= */ false,
+                        new ResultPolicy(/* mayRepeat= */ false, /* maySkip= */ false, /* isMatchConfirmed= */ true)));
+        restoreTasks();
+        run.checkTarget();
+    }
+
+    @Test
+    void failoverNeedsTheStatementThatTheSourceHasStopped() {
+        mirrorUpToSnapshot();
+        assertThatThrownBy(() -> run.target.runRestore(/* isSourceStopped= */ false, Set.of(), NO_CRASH))
+                .hasMessageContaining("--source-stopped");
+    }
+
+    @Test
+    void runningMirrorIsRefusedBeforeAnyTaskRuns() {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(100);
+        run.source.stopWorkers();
+        run.mirrorTopic(Region.INPUT, 100);
+        run.recorder.addInvariant(event -> {
+            if (event instanceof Event.Noted noted && noted.detail().startsWith("Done: halt")) {
+                run.mirror.copyRecords(OUTPUT, 100);
+            }
+        });
+        assertThatThrownBy(this::restoreTasks).hasMessageContaining("Stop the mirror");
+        assertThatThrownBy(() -> run.target.createProcess().runCommand(Set.of(), recovery -> recovery.resumeTasks()))
+                .hasMessageContaining("Run 'attest restore' again");
+        failOver();
+    }
+
+    @Test
+    void oldRegionHaltsWhenItReturns() {
+        mirrorUpToSnapshot();
+        Region old = run.source;
+        failOver();
+        old.startWorkers();
+        run.runUntil(() -> old.fleet.countCopies(0, PhaseName.HALTED) > 0, old);
+        assertThat(old.fleet.listCopies(0))
+                .anyMatch(copy ->
+                        copy.verdict() != null && copy.verdict().reason().contains("has failed over"));
+    }
+
+    @Test
+    void noTaskAcceptsAMerchantOfOneThatStillLoads() {
+        run = new FailoverRun(/* seed= */ 7, 2, 2);
+        byte[] merchant = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> ("merchant-" + index).getBytes(UTF_8))
+                .filter(key -> Partitioner.MURMUR2.selectPartition(key, 2) == 0
+                        && Partitioner.CRC32.selectPartition(key, 2) == 1)
+                .findFirst()
+                .orElseThrow();
+        byte[] value = "{\"payment_id\":\"p\",\"amount_minor\":1,\"currency\":\"EUR\"}".getBytes(UTF_8);
+        run.source
+                .getCluster()
+                .append(new ProducerRecord<>(Region.INPUT, 0, run.scheduler.getEpochMs(), merchant, value));
+        run.runFor(10_000);
+        run.source.stopWorkers();
+        run.bucket.setInterceptor((process, operation, key, call) -> {
+            if (process != null && key.contains("/0/")) {
+                throw new IOException("the objects of task 0 are unavailable");
+            }
+            call.apply();
+        });
+        run.startTarget();
+        run.mirrorAll();
+        run.target
+                .getCluster()
+                .append(new ProducerRecord<>(Region.INPUT, 1, run.scheduler.getEpochMs(), merchant, value));
+        run.target
+                .createProcess()
+                .runCommand(
+                        Set.of(),
+                        recovery -> recovery.restoreMirroredTasks(
+                                new SnapshotSource(Region.STORE, run.bucket.connect(null), run.bucket.listTasks()),
+                                /* isSourceStopped= */ true));
+        run.runFor(20_000);
+
+        assertThat(run.target.fleet.countCopies(1, PhaseName.RUNNING)).isOne();
+        assertThat(run.target.readRecords(Region.OUTPUT, 1)).isEmpty();
+    }
+
+    @Test
+    void anotherWindowIsRefused() {
+        run = new FailoverRun(/* seed= */ 7, 1, 1);
+        run.source.stopWorkers();
+        run.startTarget(workload -> workload.awaitCutover(/* windowFactor= */ 2));
+        assertThatThrownBy(this::restoreTasks).hasMessageContaining("the window of the other cluster");
+    }
+
+    @Test
+    void workersThatDoNotWaitAreRefused() {
+        run = new FailoverRun(/* seed= */ 7, 1, 1);
+        run.source.stopWorkers();
+        run.startTarget(workload -> {});
+        assertThatThrownBy(this::restoreTasks).hasMessageContaining("--await-cutover");
+    }
+}

@@ -1,0 +1,66 @@
+package dev.attest.faults.simulation;
+
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/** Copies committed records to another cluster in transactions, as MirrorMaker 2 does with exactly-once delivery. */
+final class SimulatedMirror {
+    private static final long FIRST_PRODUCER_ID = 1L << 40;
+
+    private final SimulatedCluster source;
+    private final SimulatedCluster target;
+    private final Map<TopicPartition, Long> offsets = new HashMap<>();
+    private final Map<TopicPartition, Long> producerIds = new HashMap<>();
+
+    SimulatedMirror(SimulatedCluster source, SimulatedCluster target) {
+        this.source = source;
+        this.target = target;
+    }
+
+    /** Copies up to {@code maxCount} further records of {@code partition}. */
+    void copyRecords(TopicPartition partition, long maxCount) {
+        List<ConsumerRecord<byte[], byte[]>> records =
+                listUncopied(partition).stream().limit(maxCount).toList();
+        if (!records.isEmpty()) {
+            writeRecords(partition, records).commit();
+            offsets.put(partition, records.get(records.size() - 1).offset() + 1);
+        }
+    }
+
+    /** Leaves the next records in an aborted transaction, as a crash of the mirror does. */
+    void abortCopy(TopicPartition partition) {
+        List<ConsumerRecord<byte[], byte[]>> records = listUncopied(partition);
+        if (!records.isEmpty()) {
+            writeRecords(partition, records).abort();
+        }
+    }
+
+    /** Copies the records from {@code offset} on again, as a mirror without exactly-once delivery does after a crash. */
+    void rewindTo(TopicPartition partition, long offset) {
+        offsets.put(partition, offset);
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> listUncopied(TopicPartition partition) {
+        return source.getPartition(partition).readCommitted(offsets.getOrDefault(partition, 0L));
+    }
+
+    /** The previous transaction has its markers. */
+    private SimulatedTransaction writeRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records) {
+        SimulatedTransaction transaction = target.beginTransaction(
+                producerIds.computeIfAbsent(partition, key -> FIRST_PRODUCER_ID + producerIds.size()));
+        records.forEach(record -> transaction.append(new ProducerRecord<>(
+                record.topic(),
+                record.partition(),
+                record.timestamp(),
+                record.key(),
+                record.value(),
+                record.headers())));
+        return transaction;
+    }
+}

@@ -1,0 +1,233 @@
+package dev.attest.recovery;
+
+import dev.attest.api.Partitioner;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
+import dev.attest.control.RecoveryState;
+import dev.attest.execution.InputPhase;
+import dev.attest.plan.RefusalException;
+import dev.attest.runtime.RandomIds;
+import dev.attest.snapshot.ChangelogIndex;
+import dev.attest.snapshot.StoredSnapshot;
+import dev.attest.snapshot.StoredTask;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.SnapshotCatalog;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fails over: gives each waiting task a snapshot of another changelog, and its position in topics that are mirrors. No task runs
+ * before all have their commits.
+ */
+final class MirrorRestore {
+    private static final String HALT_REASON = "a failover to this cluster has not ended. Run 'attest restore' again";
+    private static final long POLL_INTERVAL_MS = 200;
+    private static final long WORKER_TIMEOUT_MS = 90_000;
+
+    private final DamagedLog log;
+    private final SnapshotSource source;
+    private final boolean isSourceStopped;
+    private final UUID changelogId;
+    private final Map<Integer, List<StoredTask>> storedByTask;
+
+    MirrorRestore(DamagedLog log, SnapshotSource source, boolean isSourceStopped) {
+        this.log = log;
+        this.source = source;
+        this.isSourceStopped = isSourceStopped;
+        changelogId = log.getTopicId(log.getTopics().getChangelog());
+        storedByTask = source.tasks().stream().collect(Collectors.groupingBy(StoredTask::partition));
+    }
+
+    void planTasks() {
+        if (source.tasks().stream().allMatch(task -> task.changelogId().equals(changelogId))) {
+            return;
+        }
+        List<MirroredTask> tasks = ParallelTasks.mapEach(
+                        log,
+                        IntStream.range(0, log.getSource().getPartitionCount())
+                                .boxed()
+                                .toList(),
+                        this::planTask)
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (tasks.isEmpty()) {
+            return;
+        }
+        Repin.requirePinned(log);
+        if (!log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+            throw new RefusalException("a failover needs feature level 4 on this cluster; see 'attest upgrade status'");
+        }
+        for (MirroredTask task : tasks) {
+            log.printLine(task.describePlan());
+            log.addObservation(
+                    "snapshot of task " + task.getPartition(),
+                    task.getSnapshot().entry().manifestSha256());
+            task.listLosses().forEach(loss -> log.addLoss(loss, /* isAccepted= */ false));
+        }
+        List<UUID> sourceIds = tasks.stream()
+                .map(task -> task.getSnapshot().task().changelogId())
+                .distinct()
+                .toList();
+        log.addStep(
+                "record in the store that this cluster takes over from " + sourceIds,
+                () -> sourceIds.forEach(this::writeTakeover));
+        SnapshotRestore.markReplacedChangelogs(log, source.tasks());
+        log.addStep("halt " + tasks.size() + " waiting task(s)", () -> haltTasks(tasks));
+        log.addStep(
+                "commit their snapshots and input positions",
+                () -> ParallelTasks.runEach(log, tasks, this::commitTask));
+        log.addStep(
+                "check that the mirror has stopped",
+                () -> ParallelTasks.runEach(log, tasks, MirrorRestore::requireStoppedMirror));
+        log.addStep("make every task report its partitioners again", this::resetCandidates);
+        log.addStep("clear their halts", () -> ParallelTasks.runEach(log, tasks, MirrorRestore::releaseTask));
+    }
+
+    /** Returns nothing for a task that has its state, or that a restore in place handles. */
+    private Optional<MirroredTask> planTask(DamagedLog own, int task) {
+        List<StoredSnapshot> snapshots =
+                SnapshotCopies.readLatestChangelog(own, storedByTask.getOrDefault(task, List.of()));
+        boolean isForeign = !snapshots.isEmpty()
+                && !snapshots
+                        .get(0)
+                        .checkpoint()
+                        .identity()
+                        .clusterId()
+                        .equals(own.getDescription().clusterId());
+        CommitHeader last = isForeign ? waitForWorker(own, task) : own.findLastCommit(task);
+        boolean isReplaced = isForeign
+                && own.getControl()
+                        .getReplacedChangelogs()
+                        .contains(snapshots.get(0).task().changelogId());
+        HaltCause cause = own.findCause(task);
+        boolean isUnloadable =
+                cause instanceof HaltCause.BrokenChain && last != null && SnapshotCatalog.isAdoption(last);
+        if (!isWaiting(last)
+                && !(cause instanceof HaltCause.Failover && isReplaceable(last))
+                && !(isForeign && (last == null || isUnloadable))) {
+            if (isForeign && !isReplaced && cause == null) {
+                throw new RefusalException(
+                        "task " + task + " has already read input or imports on this cluster. Stop the workers, run"
+                                + " 'attest reset', and start each with --await-cutover. Mirror none of the application's own topics");
+            }
+            return Optional.empty();
+        }
+        if (!isSourceStopped) {
+            throw new RefusalException(
+                    "this is a failover from another cluster's snapshots. Stop that cluster's workers and the mirror, and"
+                            + " state that with --source-stopped. Otherwise both clusters write results");
+        }
+        return Optional.of(MirroredTask.planTask(
+                        own,
+                        snapshots.stream()
+                                .map(snapshot -> new MirroredSnapshot(own, snapshot))
+                                .toList(),
+                        // The workers verify what they load, in parallel.
+                        snapshot -> !isUnloadable || SnapshotCopies.hasIntactObjects(own, snapshot))
+                .orElseThrow(() -> new RefusalException(
+                        "task " + task + " has no intact snapshot from after the start of its input. Check --from"
+                                + " with 'attest snapshot verify'")));
+    }
+
+    /** A task's first commit shows whether it waits. */
+    private static @Nullable CommitHeader waitForWorker(DamagedLog own, int task) {
+        long deadlineMs = own.getScheduling().getNowMs() + WORKER_TIMEOUT_MS;
+        CommitHeader last;
+        while ((last = own.findLastCommit(task)) == null && own.findCause(task) == null) {
+            long nextPollMs = own.getScheduling().getNowMs() + POLL_INTERVAL_MS;
+            if (nextPollMs > deadlineMs) {
+                throw new RefusalException(
+                        "no worker has started task " + task + ". Start the workers with --await-cutover");
+            }
+            own.waitUntil("the next poll", () -> own.getScheduling().getNowMs() >= nextPollMs);
+        }
+        return last;
+    }
+
+    private static boolean isWaiting(@Nullable CommitHeader last) {
+        return last != null && InputPhase.isAwaitingInput(last.progress());
+    }
+
+    /** Returns whether no worker has committed a state or a result that a new adoption would discard. */
+    private static boolean isReplaceable(@Nullable CommitHeader last) {
+        return last == null || isWaiting(last) || SnapshotCatalog.isAdoption(last);
+    }
+
+    private void writeTakeover(UUID sourceId) {
+        try {
+            new ChangelogIndex(source.store(), log.getTopics().applicationId())
+                    .writeTakeover(
+                            sourceId,
+                            new ChangelogIndex.Takeover(log.getDescription().clusterId()));
+        } catch (IOException e) {
+            log.printLine("Cannot write to the store, so no worker of the other cluster will halt by itself: "
+                    + e.getMessage());
+        }
+    }
+
+    private void haltTasks(List<MirroredTask> tasks) {
+        tasks.stream()
+                .map(task -> log.getControlWriter()
+                        .append(new ControlRecord.Halt(task.getPartition(), HALT_REASON, new HaltCause.Failover())))
+                .toList()
+                .forEach(log::readBack);
+    }
+
+    private void commitTask(DamagedLog own, MirroredTask task) {
+        try (OperatorSession session = new OperatorSession(own, task.getPartition())) {
+            if (!isReplaceable(session.getLastCommit())) {
+                throw new RefusalException(
+                        "task " + task.getPartition() + " has started during this command, by another one or by"
+                                + " a cut-over. 'attest recover resume' lets it continue");
+            }
+            session.adoptSnapshot(task.getSnapshot(), source.uri(), task.prepareProgress(own));
+        }
+    }
+
+    private static void requireStoppedMirror(DamagedLog own, MirroredTask task) {
+        task.findGrownOutput(own).ifPresent(output -> {
+            throw new RefusalException(
+                    output + " has got records during this command. Stop the mirror, and run the command again");
+        });
+    }
+
+    /** The waiting tasks have reported empty states, which fit every partitioner. */
+    private void resetCandidates() {
+        int epoch = Objects.requireNonNull(log.getControl().getAgreement()).getCandidateEpoch();
+        log.readBack(log.getControlWriter()
+                .append(new ControlRecord.CandidateUpdate(
+                        RandomIds.createId(log.getEnvironment().getRandom()),
+                        epoch,
+                        ControlRecord.CandidateUpdate.Kind.RESET,
+                        log.getControl().getCandidateSet(epoch).getRound().resetCount(),
+                        log.getControl().getFeatureLevel(),
+                        Partitioner.HASHES)));
+    }
+
+    private static void releaseTask(DamagedLog own, MirroredTask task) {
+        int partition = task.getPartition();
+        ControlRecord.Halt halt = own.getControl().getTask(partition).halt();
+        if (!task.isLocated()) {
+            own.readBack(own.getControlWriter()
+                    .append(new ControlRecord.Halt(
+                            partition,
+                            "an input position is of another topic ID. Move the task's input, then resume it",
+                            new HaltCause.Unspecified(),
+                            RecoveryState.EMPTY.withNotes(Set.of(HaltNote.DIVERGED, HaltNote.RESEEDED), Set.of()))));
+        } else if (halt != null) {
+            LostCommits.supersedeEvidence(own, partition);
+            own.readBack(own.getControlWriter().appendTombstone(halt));
+        }
+    }
+}

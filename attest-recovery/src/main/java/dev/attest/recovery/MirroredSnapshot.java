@@ -1,0 +1,155 @@
+package dev.attest.recovery;
+
+import dev.attest.control.Agreement;
+import dev.attest.control.Definition;
+import dev.attest.execution.InputPhase;
+import dev.attest.log.InputNames;
+import dev.attest.log.OffsetRange;
+import dev.attest.plan.RefusalException;
+import dev.attest.snapshot.RecordTail;
+import dev.attest.snapshot.StoredSnapshot;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.StoreDefinition;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.apache.kafka.common.TopicPartition;
+
+/** One snapshot of another changelog, and what follows it in this cluster's topics. */
+final class MirroredSnapshot {
+    private static final RecordTail EMPTY_PARTITION = new RecordTail(List.of(), 0, 0, RecordTail.NO_TIMESTAMP, false);
+
+    private final DamagedLog log;
+    private final StoredSnapshot snapshot;
+    private final Agreement agreement;
+    private final int task;
+    private final Map<TopicPartition, Optional<OffsetRange>> laterRanges = new HashMap<>();
+
+    /** Throws {@link RefusalException} unless the workers run the job of {@code snapshot}. */
+    MirroredSnapshot(DamagedLog log, StoredSnapshot snapshot) {
+        this.log = log;
+        this.snapshot = snapshot;
+        task = snapshot.task().partition();
+        agreement = Optional.ofNullable(log.getControl().getAgreement())
+                .orElseThrow(() -> new RefusalException("no worker has defined the application on this cluster"));
+        SnapshotCopies.requireRestorable(log, snapshot);
+        requireDefinition();
+    }
+
+    private void requireDefinition() {
+        String source = "the snapshots in " + snapshot.task().objects().prefix();
+        for (String topic : DamagedLog.listTopics(getProgress())) {
+            if (!agreement.getDefinition().topics().containsKey(topic)) {
+                throw new RefusalException(source + " use the topic " + topic + ", but the workers use "
+                        + agreement.getDefinition().topics().keySet() + ". Mirror each topic under its own name");
+            }
+        }
+        for (String name : getProgress().positions().keySet()) {
+            TopicPartition input = InputNames.parseName(name, task);
+            if (input.partition() >= log.getPartitionCount(input.topic())) {
+                throw new RefusalException(source + " have read " + input + ", which this cluster lacks");
+            }
+        }
+        for (StoreDefinition store : Objects.requireNonNull(snapshot.getCommit().extension())
+                .schema()
+                .stores()) {
+            if (!store.isInternal() && !agreement.listStoredStores().contains(store)) {
+                throw new RefusalException(
+                        source + " have " + store + ", but the workers have " + agreement.listStoredStores()
+                                + ". Start them with the job and the window of the other cluster");
+            }
+        }
+    }
+
+    StoredSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    InputProgress getProgress() {
+        return snapshot.getCommit().progress();
+    }
+
+    /** Returns whether the task had ended any cut-over. Before that, the results in the output are another system's. */
+    boolean isLive() {
+        return listInputs().stream()
+                .allMatch(input -> InputPhase.fromProgress(getProgress(), log.getName(input))
+                                .kind()
+                        == InputPhase.Kind.LIVE);
+    }
+
+    /** Returns the task's partitions of the inputs that a mirror copies. */
+    List<TopicPartition> listInputs() {
+        return listTopics(Definition.TopicRole.INPUT).stream()
+                .filter(topic -> !isManaged(topic))
+                .flatMap(topic -> log.listPartitions(topic, task).stream())
+                .toList();
+    }
+
+    List<TopicPartition> listManagedInputs() {
+        return listTopics(Definition.TopicRole.INPUT).stream()
+                .filter(this::isManaged)
+                .map(topic -> new TopicPartition(topic, task))
+                .toList();
+    }
+
+    private boolean isManaged(String topic) {
+        return snapshot.manifest().managedInputs().contains(topic);
+    }
+
+    List<String> listOutputs() {
+        return listTopics(Definition.TopicRole.OUTPUT);
+    }
+
+    private List<String> listTopics(Definition.TopicRole role) {
+        return agreement.getDefinition().topics().entrySet().stream()
+                .filter(topic -> topic.getValue() == role)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns the output partitions that only this task writes, as far as the snapshot has their tails. */
+    List<TopicPartition> listOwnOutputs() {
+        return listOutputs().stream()
+                .map(topic -> new TopicPartition(topic, task))
+                .filter(output -> snapshot.manifest().tails().containsKey(output.toString()))
+                .toList();
+    }
+
+    /** Returns whether {@link #findLaterRange} finds each of {@code partitions}. */
+    boolean isLocated(List<TopicPartition> partitions) {
+        return partitions.stream()
+                .allMatch(partition -> findLaterRange(partition).isPresent());
+    }
+
+    /** Returns the present offsets of {@code partition} after the snapshot, or nothing if the mirror does not show them. Blocks. */
+    Optional<OffsetRange> findLaterRange(TopicPartition partition) {
+        return laterRanges.computeIfAbsent(partition, this::searchTail);
+    }
+
+    Map<TopicPartition, OffsetRange> listInputRanges() {
+        Map<TopicPartition, OffsetRange> ranges = new LinkedHashMap<>();
+        listInputs().forEach(input -> findLaterRange(input).ifPresent(range -> ranges.put(input, range)));
+        return ranges;
+    }
+
+    private Optional<OffsetRange> searchTail(TopicPartition partition) {
+        InputPosition position = getProgress().positions().get(log.getName(partition));
+        boolean isUnread =
+                agreement.getDefinition().isInput(partition.topic()) && (position == null || position.offset() <= 0);
+        RecordTail tail =
+                isUnread ? EMPTY_PARTITION : snapshot.manifest().tails().get(partition.toString());
+        if (tail == null || partition.partition() >= log.getPartitionCount(partition.topic())) {
+            return Optional.empty();
+        }
+        OffsetRange retained = InputProbe.getOffsets(log, partition);
+        OptionalLong offset = new TailSearch(log, partition, retained, tail).findEndOffset();
+        return offset.stream()
+                .mapToObj(start -> new OffsetRange(start, retained.end()))
+                .findFirst();
+    }
+}

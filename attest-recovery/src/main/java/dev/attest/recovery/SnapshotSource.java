@@ -1,0 +1,14 @@
+package dev.attest.recovery;
+
+import dev.attest.objectstore.ObjectStore;
+import dev.attest.snapshot.StoredTask;
+import java.net.URI;
+import java.util.List;
+
+/**
+ * The store of a restore.
+ *
+ * @param uri where the workers find it, unless their own store has the same objects
+ * @param tasks those of the application
+ */
+public record SnapshotSource(URI uri, ObjectStore store, List<StoredTask> tasks) {}

@@ -1,0 +1,43 @@
+# Failover to a mirror
+
+## The problem
+
+Restoring a CSV export on a second cluster took three override flags, and gave 90,003 results for 70,003 payments. `attest recover` could continue on a mirror only from disks, with an offset from the operator for each task. Three things were missing: the positions, a rule for topics that lag independently, and a way to start 3 TB without moving it through one process.
+
+## Positions
+
+| Option | Why not |
+| --- | --- |
+| MirrorMaker's translated offsets | They are deliberately early |
+| The offsets in the mirrored results | A position passes markers and aborted records, so "the last result names P − 2" does not tell whether the mirror has reached the snapshot. After one failover, the output also has the offsets of two topics |
+| A running hash in each commit | It costs every record, and a field that changes in each commit repeats the schema |
+| **The last 1,000 records of each partition, read back when the snapshot is taken** | Chosen: two short reads for each task and hour |
+
+Each record has its own hash, so a mirror whose retention has cut the tail still matches at its log start. An idle task inherits the tail whose records have expired, because a mirror with a longer retention would otherwise look like unprocessed input.
+
+The search starts at the first offset with the tail's highest timestamp, and goes to the end. A backward search from the end needs no timestamps, but cannot show that its match is the only one: a producer that sends a file again, with its event times, puts a second copy of the tail behind unprocessed records.
+
+## Results ahead of the input, and producers that switch early
+
+I expected three counts to suffice: records in the snapshot, with results, and mirrored. They do not, because producers move to the second cluster while the mirror still drains. The input is then `m1 m2 n1 m3 n2 m4`, the results are those of `m1` to `m5`, and no range of offsets is "the replay".
+
+So the replay covers only the common prefix. Each later result has the ID and the total, and reaches the state as an import. Its record, if it is there, is skipped. The pairing of those is a multiset and not a subsequence: after a first failover the output is in the order `m3 m4 n1 n2`, and a greedy subsequence would give `n1` a second result.
+
+Importing all results, with no replay, would be one mechanism fewer. But a total that does not follow its predecessor, after an import that no snapshot has, then has no way on: a result lacks the amount. The replay has one, and it verifies the mirror's input as well.
+
+A record that the mirror has repeated, or copied from an aborted transaction, has no result, like a new one. What tells them apart is the producer ID of the batch: an exact mirror never writes a record with a result after one without.
+
+## The state
+
+A reseed writes the state through the changelog, by one process. An *adoption* is one commit that names the snapshot and has its state digest. The hard part seemed to be that the manifest has another changelog's offsets and sequence numbers. But only the sweep state and the rebuild marks have any, and a transfer already distrusts both. So the loader rewrites the manifest as if it were a checkpoint of the adoption, and the ordinary receiver proves it.
+
+The adoption's rebuild start is offset 0, and the command deletes the records before it. To every reader that is a changelog truncated behind a snapshot, which they all handle. A worker without a shared store cannot replace that snapshot, so it rewrites the state into the changelog.
+
+Waiting workers keep a second directory for each task, because a wipe deletes the files of an unfinished transfer, and the adoption wipes the empty copy. Any receiver takes files from there, also one that copies a peer. Their entries are not verified again.
+
+## Found on the way
+
+- The first simulated runs chose a snapshot of the *waiting* region. A task learns that its input is held only from its first commit, which was the snapshot's own.
+- The waiting tasks have told the control topic that their empty states fit every partitioner. Without a reset of those reports, one task accepted a misrouted merchant of another that was still loading.
+- The import topic cannot be mirrored: a waiting worker would process it, and a cut-over's record in it has the other cluster's offsets. So a task takes a snapshot after each import.
+- Open: if a task has read nothing after its last skipped record, a later restore in place cannot tell that record from one whose result is lost. It prints missing results, and `--results-match` continues.
