@@ -13,7 +13,7 @@ On 32 cores, 2,048 partitions at 400,000 events/s saturate the brokers: the inpu
 
 ## The first measurement
 
-160 one-core workers in ten zones, twelve 8-core brokers and empty state; 2% of the events were retries. Each column is one run on the same machines, in this order. The third build is that of the second. It has the audit, and none of this release's speed work. Times are in ms.
+160 one-core workers in ten zones, twelve 8-core brokers and empty state; 2% of the events were retries. Each column is one run on the same machines, in this order. The last two are of one build, which has the audit, and none of this release's speed work. Times are in ms.
 
 | | 0.3.0 (47ff0e59) | cda71dce | The same at 800,000 events/s |
 | --- | --- | --- | --- |
@@ -28,7 +28,7 @@ On 32 cores, 2,048 partitions at 400,000 events/s saturate the brokers: the inpu
 | Cores of the median worker | 0.143 | 0.139 | 0.154 |
 
 - **The rate hardly matters.** Twice the events cost 11% more CPU time and no latency. The wait is seven R: it comes from the commit's replications and the brokers' marker queues.
-- **A kill is within the noise.** The other workers' partitions waited 0.9 to 1.9 s in the same seconds. From the successor's start, the medians were: claim 150, fence 235, barrier 305, verified 365, commit sent 410 and confirmed 610.
+- **A kill is within the noise.** The other workers' partitions waited 0.9 to 1.9 s in the same seconds. In the zone's loss, the medians from the successor's start were: claim 151, fence 233, barrier 306, verified 365, commit sent 415 and confirmed 614.
 - **A planned move was slower than a kill.** The claim waited 500 ms for the old owner's release, and a rolling restart made 4,000 acquisitions for 2,048 tasks.
 - **The worst waits are on cold, slow workers.** A few machines needed 2.6 times the median's CPU time. After the restart of all, one of them took 15 s from claim to commit. The two long stalls at 800,000 events/s were of tasks whose standby had been killed 7 s before; they went to that worker, just restarted.
 - **The audit is not free there.** One acquisition of the zone's loss waited 2.1 s between its barrier and its verdict, and 113 stall reports named the audit or the outputs' comparison. One run cannot tell how much of the second column's tail is noise.
