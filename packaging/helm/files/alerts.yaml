@@ -59,6 +59,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A record fails repeatedly. Run 'attest recover'."
+      - alert: AttestMostlyRejected
+        expr: sum by (application) (rate(attest_job_results_total{status="rejected"}[5m])) / sum by (application) (rate(attest_job_results_total[5m])) > 0.5
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Most payments are rejected. Check the producers' format against --input-format."
       - alert: AttestSnapshotOld
         expr: max by (application) (attest_task_snapshot_age_seconds) > 3 * 3600
         for: 1h

@@ -29,9 +29,13 @@ tests:
       - { series: 'attest_disk_bytes{application="good"}', values: 1x120 }
       - { series: 'disk_free_bytes{application="good"}', values: 20x120 }
       - { series: 'disk_total_bytes{application="good"}', values: 100x120 }
+      - { series: 'attest_job_results_total{application="bad", status="rejected"}', values: 0+6x120 }
+      - { series: 'attest_job_results_total{application="bad", status="accepted"}', values: 0+4x120 }
+      - { series: 'attest_job_results_total{application="good", status="rejected"}', values: 0+4x120 }
+      - { series: 'attest_job_results_total{application="good", status="accepted"}', values: 0+6x120 }
     interval: 1m
     promql_expr_test:
       - expr: count by (application) (ALERTS{alertstate="firing"})
         eval_time: 119m
         exp_samples:
-          - { labels: '{application="bad"}', value: 12 }
+          - { labels: '{application="bad"}', value: 13 }
