@@ -66,6 +66,8 @@ The JVM throws one preallocated object for all such failures of a type, so they 
 
 Kafka does not record when it removed a record. Only a read of the whole table at the start would separate the two, and the cleaner can overtake that read too. Halting in both would stop every job that starts on a compacted table with a backlog of records to join. So such a record finds an earlier row or none. Gaps in records that were written after the start [are checked](compacted-rows.md).
 
+**Model review.** Agreed. The second history gives the results of a first start that came a little later, which the task was free to have.
+
 ## A table is read more slowly than its tombstones expire
 
 | History | Right action |
