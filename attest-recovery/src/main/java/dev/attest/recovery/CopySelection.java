@@ -46,18 +46,19 @@ record CopySelection(
                 return acceptLoss(
                         Loss.Kind.UNVERIFIED_RESULTS,
                         List.of(),
-                        input + " is not comparable with " + states.describeLoggedState()
+                        input + " is not comparable with "
+                                + states.describeLoggedState(/* namesCommits= */ !isLastResort)
                                 + ", and replaces it. Accept this only for the disk on which the task ran last");
             }
             unorderedTasks.add(partition);
             log.addStep(
                     "note for task " + partition + " that " + input + " is not comparable with "
-                            + states.describeLoggedState(),
+                            + states.describeLoggedState(/* namesCommits= */ !isLastResort),
                     () -> log.updateNotes(partition, Set.of(HaltNote.UNORDERED), Set.of()));
             return false;
         }
         String newer = states != null && order == StateOrder.Order.EARLIER
-                ? states.describeLoggedState()
+                ? states.describeLoggedState(/* namesCommits= */ !isLastResort)
                 : published.isEmpty() ? null : "the consumer group's " + published;
         if (newer != null
                 && isLastResort

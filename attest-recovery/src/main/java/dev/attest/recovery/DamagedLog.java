@@ -341,6 +341,9 @@ public final class DamagedLog implements AutoCloseable {
     CommitHeader findFinalCommit(int partition, OperatorSession.Repair repair) {
         requireReadable(new TopicPartition(topics.getChangelog(), partition));
         boolean isFenced = isFenced(partition);
+        if (isFenced && findCause(partition) != null) {
+            requireFencedWriter(new TopicPartition(topics.getChangelog(), partition));
+        }
         if (findCause(partition) != null
                 && (!isFenced || (repair != OperatorSession.Repair.NONE && hasRepairableTear(partition)))) {
             unfencedTasks.put(partition, repair);
@@ -350,6 +353,23 @@ public final class DamagedLog implements AutoCloseable {
         // The hash of a commit covers its timeline.
         addObservation("last commit of task " + partition, last == null ? CommitHash.NONE : last.hash());
         return last;
+    }
+
+    /** Ends the plan if a session whose claim the control topic has lost blocks the readers of {@code changelog}. A fence and a new plan follow. */
+    private void requireFencedWriter(TopicPartition changelog) {
+        findFirstOpenSession(changelog)
+                .filter(id -> !fencedSessionIds.contains(id))
+                .ifPresent(id -> {
+                    requireFencedSession(id);
+                    throw new RefusalException(changelog + " has an open transaction of session " + id
+                            + ", which the command first fences");
+                });
+    }
+
+    private Optional<UUID> findFirstOpenSession(TopicPartition partition) {
+        return waitForResult("the first open transaction of " + partition, findFirstOpenProducer(partition))
+                .flatMap(id -> waitForResult(
+                        "the transaction coordinators", source.getLog().findSessionId(id)));
     }
 
     /** A fenced task gets no new tear, so one check without a finding suffices. */

@@ -184,7 +184,8 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     /** Returns whether only the outputs can exclude a lost commit or a torn transaction after the task's last commit. */
     static boolean mayHaveLaterResults(DamagedLog log, int task) {
         CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
-        return hasLaterElection(log, task)
+        return (last == null && log.getSource().getOffsets(task).start() > 0)
+                || hasLaterElection(log, task)
                 || log.streamBatches(
                                         new TopicPartition(log.getTopics().getChangelog(), task),
                                         last == null ? 0 : last.offset())
@@ -195,7 +196,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                         > (last == null ? 0 : 1);
     }
 
-    static boolean hasLaterElection(DamagedLog log, int task) {
+    private static boolean hasLaterElection(DamagedLog log, int task) {
         CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
         long commitOffset = last == null ? 0 : last.offset();
         TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
@@ -205,7 +206,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                         log.getSource().getLog().findLeaderChanges(changelog, 0, commitOffset))
                 .offsets()
                 .stream()
-                .anyMatch(election -> election > commitOffset);
+                .anyMatch(election -> last == null || election > commitOffset);
     }
 
     /** Like {@link #hasEvidence}, but also true if an output can have lost the evidence together with results. */

@@ -8,11 +8,8 @@ import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.control.Identities;
 import dev.attest.control.InputGrowth;
-import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
-import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.LogDescription;
-import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
@@ -262,11 +259,8 @@ public final class Repin {
         CommitHeader last = log.findLastCommit(partition);
         InputProgress progress =
                 last == null ? InputProgress.INITIAL : markPositions(log, last, formerIds, isSameCluster);
-        if (last != null && (isSameCluster || hasCurrentId(log, last))) {
-            addDeletedResults(log, partition, last.progress(), formerIds);
-        }
-        if (isSameCluster) {
-            addDeletedInputs(log, partition, progress, formerIds);
+        if (isSameCluster || (last != null && hasCurrentId(log, last))) {
+            DeletedTopics.addLosses(log, partition, last, formerIds);
         }
         String reason;
         HaltCause cause = new HaltCause.Unspecified();
@@ -321,61 +315,6 @@ public final class Repin {
         ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.addAppend("halt task " + partition + ": " + reason, halt);
         return true;
-    }
-
-    /** Without a position in a recreated input, no move prints its loss. But lost commits can have started that input. */
-    private static void addDeletedInputs(
-            DamagedLog log, int task, InputProgress progress, Map<String, UUID> formerIds) {
-        Agreement agreement = log.getControl().getAgreement();
-        new TreeMap<>(formerIds).forEach((topic, formerId) -> {
-            LogDescription.Topic current = log.getDescription().topics().get(topic);
-            if (current != null
-                    && !current.id().equals(formerId)
-                    && agreement != null
-                    && agreement.getDefinition().isInput(topic)
-                    && !progress.positions().containsKey(topic)
-                    && LostCommits.hasLaterElection(log, task)) {
-                log.addImpliedLoss(new Loss(
-                        Loss.Kind.MISSING_RESULTS,
-                        task,
-                        List.of(),
-                        topic
-                                + " was recreated, and an election follows the task's last commit. If lost commits had started that"
-                                + " input, the state lacks the records of the former topic"));
-            }
-        });
-    }
-
-    /** Adds the results that were in a deleted output, and that no task writes again. An earlier repin has accepted a pinned one. */
-    private static void addDeletedResults(
-            DamagedLog log, int task, InputProgress progress, Map<String, UUID> formerIds) {
-        for (String output : OutputPartitionCounts.parseCounts(progress).keySet()) {
-            LogDescription.Topic current = log.getDescription().topics().get(output);
-            if (current == null
-                    || current.id().equals(formerIds.get(output))
-                    || OutputPartitionCounts.hasUsedTopic(progress, output, current.id())) {
-                continue;
-            }
-            if (!progress.positions().containsKey(output)) {
-                log.addImpliedLoss(new Loss(
-                        Loss.Kind.MISSING_RESULTS,
-                        task,
-                        progress.positions().keySet().stream()
-                                .map(name ->
-                                        InputRange.fromName(name, task, 0, FormerPositions.getOffset(progress, name)))
-                                .filter(range -> range.endOffset() > 0)
-                                .toList(),
-                        output + " was recreated, so readers cannot get the results that they had not read"));
-            }
-            if (LostCommits.mayHaveLaterResults(log, task)) {
-                log.addImpliedLoss(new Loss(
-                        Loss.Kind.UNVERIFIED_RESULTS,
-                        task,
-                        List.of(),
-                        "an election or an aborted transaction follows its last commit, and only the former " + output
-                                + " could show that no later result has committed"));
-            }
-        }
     }
 
     /** An old position means nothing in a new topic, even if it is inside its range. A mirrored changelog has them too. */

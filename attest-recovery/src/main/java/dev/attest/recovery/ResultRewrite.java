@@ -7,6 +7,7 @@ import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -129,7 +131,7 @@ final class ResultRewrite {
                         log,
                         partition,
                         losses.stream()
-                                .mapToLong(LostResults::changelogOffset)
+                                .mapToLong(this::findFirstAffectedOffset)
                                 .min()
                                 .orElseThrow(),
                         progress);
@@ -143,6 +145,21 @@ final class ResultRewrite {
         Stream.concat(log.getRecovery(partition).lostResults().stream(), present)
                 .forEach(loss -> addMissingResults(loss, rewind == null ? progress : rewind.getProgress(), policy));
         return rewind;
+    }
+
+    /** Readers can have consumed the results in a former topic, which a repin has printed as missing. So no rewind passes their commits. */
+    private long findFirstAffectedOffset(LostResults loss) {
+        String topic = loss.output().topic();
+        AtomicLong firstOffset = new AtomicLong(loss.changelogOffset());
+        long startOffset = Math.max(
+                loss.changelogOffset(), log.getSource().getOffsets(partition).start());
+        log.getSource().readCommits(partition, startOffset, 0, ChangelogSource.UnreadableRecords.SKIP, commit -> {
+            if (OutputPartitionCounts.hasUsedFormerTopic(
+                    commit.record().getHeader().progress(), topic, log.getTopicId(topic))) {
+                firstOffset.set(commit.offset() + 1);
+            }
+        });
+        return firstOffset.get();
     }
 
     /** Omits the input that a rewound task at {@code next} processes again. */

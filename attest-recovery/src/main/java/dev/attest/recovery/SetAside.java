@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
 import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
@@ -53,12 +55,12 @@ public final class SetAside {
             if (lostImport != null
                     && !log.isNamedAction()
                     && log.getRecovery(partition).lostImports().contains(lostImport)
-                    && isReplaceable(log, partition)) {
+                    && (isReplaceable(log, partition) || isDamaged(inspector, partition))) {
                 log.addLoss(
                         Loss.Kind.MISSING_IMPORTS,
                         partition,
                         /* isAccepted= */ false,
-                        "a copy that is not ahead of the log has imports that the changelog and the import topic have lost. Import the rows again afterwards");
+                        "a copy that is damaged or not ahead of the log has imports that the changelog and the import topic have lost. Import the rows again afterwards");
                 lostImport = null;
             }
             if (!mayRepeatResults
@@ -81,6 +83,10 @@ public final class SetAside {
                 });
             } else {
                 isComplete = false;
+                // Only a halted task can be reseeded, and the control topic can have lost its halt.
+                if (!log.isNamedAction() && partition < log.getSource().getPartitionCount()) {
+                    log.addHalt(new ControlRecord.Halt(partition, verdict.reason(), new HaltCause.BrokenChain()));
+                }
                 log.printLine("Task " + partition
                         + ": kept, because the log cannot rebuild it. Reseed it first, or pass --repeat-results");
             }

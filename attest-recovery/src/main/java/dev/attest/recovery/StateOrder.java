@@ -98,11 +98,15 @@ final class StateOrder {
                 + " 'resume --repeat-results' keeps the log's state instead";
     }
 
-    String describeLoggedState() {
-        return "the log's " + DamagedLog.formatPositions(logged) + " (commit " + diskSource.sequence()
-                + " on the disk, commit " + loggedSource.sequence()
-                + (diskSource.changelogId().equals(loggedSource.changelogId()) ? "" : " of another changelog")
-                + " in the log)";
+    /** An interrupted reseed changes the noted commit, so the description of a loss, which the plan's hash covers, omits it. */
+    String describeLoggedState(boolean namesCommits) {
+        String positions = "the log's " + DamagedLog.formatPositions(logged);
+        return !namesCommits
+                ? positions
+                : positions + " (commit " + diskSource.sequence()
+                        + " on the disk, commit " + loggedSource.sequence()
+                        + (diskSource.changelogId().equals(loggedSource.changelogId()) ? "" : " of another changelog")
+                        + " in the log)";
     }
 
     Order compareStates() {

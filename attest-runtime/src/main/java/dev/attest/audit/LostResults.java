@@ -33,14 +33,14 @@ public record LostResults(
                         position.getKey(),
                         task,
                         Math.max(0, StageOffsets.getProcessedOffset(start, position.getKey())),
-                        Math.max(position.getValue().offset(), getReadEnd(position.getKey()))))
+                        Math.max(position.getValue().offset(), getReadEnd(end, position.getKey()))))
                 .filter(range -> range.startOffset() < range.endOffset())
                 .toList();
     }
 
     /** A task processes the records of a stage beyond its position, which is that of the oldest waiting one. */
-    private long getReadEnd(String topic) {
-        EventTimeState state = EventTimeState.findInProgress(end);
+    public static long getReadEnd(InputProgress progress, String topic) {
+        EventTimeState state = EventTimeState.findInProgress(progress);
         EventTimeState.Stage stage = state == null ? null : state.stages().get(topic);
         return stage == null ? 0 : stage.readRange().endOffset();
     }

@@ -59,7 +59,8 @@ final class OlderWorkerCheck implements AutoCloseable {
         WorkerId running = probe.getRunningWorker();
         if (running != null) {
             throw createRefusal(
-                    "worker " + running + " of an older release is running. Stop all workers of that release");
+                    "worker " + running
+                            + " of an older release is running, unless the control topic has lost records. Stop all workers of that release");
         }
         return true;
     }

@@ -67,12 +67,18 @@ final class Assumptions {
         return environment.getPartition(environment.getTopics().getChangelog(), task);
     }
 
+    private boolean hasChangelog() {
+        return !cluster.describeTopics(List.of(environment.getTopics().getChangelog()))
+                .topics()
+                .isEmpty();
+    }
+
     private IntStream streamTasks() {
         return IntStream.range(0, environment.scenario().taskCount());
     }
 
     private void observeLostCommits(Event event) {
-        if (event instanceof Event.Committed committed) {
+        if (event instanceof Event.Committed committed && hasChangelog()) {
             changelogEnds
                     .computeIfAbsent(committed.partition(), task -> new TreeMap<>())
                     .put(
@@ -95,6 +101,7 @@ final class Assumptions {
             int task = verified.copy().partition();
             List<Long> ends = endsAtLostCommit.remove(task);
             hasUnattributableResults |= ends != null
+                    && hasChangelog()
                     && hasSharedOutput()
                     && streamTasks()
                             .anyMatch(other -> other != task && !reachesBack(getChangelog(other), ends.get(other)));

@@ -1,7 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.control.ControlCodec;
-import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.Damage.Operation;
 import dev.attest.faults.simulation.Damage.Target;
 import dev.attest.faults.simulation.history.Event;
@@ -17,7 +15,6 @@ import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.worker.WorkerStatus;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +58,7 @@ final class DamageRun {
     private final Operator operator;
     private final Assumptions assumptions;
     private final @Nullable MigrationCommands migration;
+    private final Set<Integer> tasksWithUnprovenLoss = new HashSet<>();
     private int remainingRecoveryCount;
     private String lastHaltReason = "";
     private long lastRefusalMs = -1;
@@ -87,6 +85,11 @@ final class DamageRun {
         environment.recorder().addInvariant(event -> {
             if (event instanceof Event.VerdictGiven given && given.verdict().kind() == Verdict.Kind.HALT) {
                 lastHaltReason = given.verdict().reason();
+                // The damage can have deleted evidence that only a later election makes necessary.
+                if (lastHaltReason.contains("so they can have been lost")
+                        && tasksWithUnprovenLoss.add(given.copy().partition())) {
+                    remainingRecoveryCount++;
+                }
             } else if (event instanceof Event.FirstStartRefused) {
                 lastRefusalMs = scheduler.getMonotonicMs();
             } else if (event instanceof Event.Noted noted && noted.name().equals(RecoverProcess.PRINTED_LINE)) {
@@ -230,18 +233,7 @@ final class DamageRun {
     }
 
     private boolean hasHaltRecord() {
-        Set<ByteBuffer> keys = new HashSet<>();
-        for (var record : environment
-                .cluster()
-                .getPartition(environment.getTopics().getControl())
-                .readCommitted(0)) {
-            if (record.value() == null) {
-                keys.remove(ByteBuffer.wrap(record.key()));
-            } else if (ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Halt) {
-                keys.add(ByteBuffer.wrap(record.key()));
-            }
-        }
-        return !keys.isEmpty();
+        return !environment.readHalts().isEmpty();
     }
 
     /** Returns true once all tasks have run with exact results through a check of the log, and false at a halt. */

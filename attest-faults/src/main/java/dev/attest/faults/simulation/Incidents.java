@@ -5,10 +5,13 @@ import dev.attest.faults.simulation.Damage.Target;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.store.CommitPoint;
+import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +67,7 @@ final class Incidents {
             if (isCheckpointed
                     && incident.equals(List.of(new Damage(Operation.TRIM, Target.CHANGELOG)))
                     && scheduler.drawChance(0.5)) {
-                simulation.await("OwnerRewritesChangelog", CHECKPOINT_TIMEOUT_MS, this::isEveryTaskRebuildable);
+                awaitRewrites();
             }
             if (pauseEndMs > scheduler.getMonotonicMs()) {
                 // The paused owner and a successor then both have this input to process.
@@ -98,10 +101,24 @@ final class Incidents {
         return drawLossStartMs();
     }
 
-    private boolean isEveryTaskRebuildable() {
-        return IntStream.range(0, environment.scenario().taskCount())
-                .allMatch(task -> environment.hasRebuildStart(
-                        task, history.getLastStep(task).getCommit()));
+    /** Only an owner that keeps running repairs its changelog. An acquisition halts the task instead. */
+    private void awaitRewrites() {
+        Set<Integer> tasks = IntStream.range(0, environment.scenario().taskCount())
+                .filter(task -> fleet.countCopies(task, PhaseName.RUNNING) > 0
+                        && fleet.countCopies(task, PhaseName.ACQUIRING) == 0)
+                .boxed()
+                .collect(Collectors.toSet());
+        environment.recorder().addInvariant(event -> {
+            if (event instanceof Event.Transitioned transition && transition.to() == PhaseName.ACQUIRING) {
+                tasks.remove(transition.copy().partition());
+            }
+        });
+        simulation.await(
+                "OwnerRewritesChangelog",
+                CHECKPOINT_TIMEOUT_MS,
+                () -> tasks.stream()
+                        .allMatch(task -> environment.hasRebuildStart(
+                                task, history.getLastStep(task).getCommit())));
     }
 
     private boolean isEveryCommitDurable() {

@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltCause;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.oracle.ResultOracle;
@@ -13,6 +15,7 @@ import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Reseed;
 import dev.attest.recovery.ResultPolicy;
+import dev.attest.recovery.Resume;
 import dev.attest.recovery.SetAside;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.ArrayList;
@@ -41,6 +44,7 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         Collections.shuffle(disks, new Random(environment.drawSeed()));
         tryCommandsOutOfOrder(disks);
         recoverDisks(disks);
+        acceptDifferingReplays();
         if (isMirror) {
             IntStream.range(0, environment.scenario().taskCount()).forEach(this::setPositions);
         }
@@ -51,6 +55,29 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                     recovery -> recovery.restoreTasks(environment.bucket().listTasks(), StateDisk.DIRECTORY));
         } else {
             runCommand("resume", StateDisk.createEmpty(0), Recovery::resumeTasks);
+        }
+    }
+
+    /** An input can replace a lost payment by one with the same ID and another amount. Nothing else excuses a differing replay. */
+    private void acceptDifferingReplays() {
+        DamageProfile profile = environment.scenario().damage();
+        if (profile == null || !profile.hasDamage(new Damage(Damage.Operation.TRUNCATE, Damage.Target.INPUT)::equals)) {
+            return;
+        }
+        Map<Integer, ControlRecord.Halt> halts = environment.readHalts();
+        List<Integer> tasks = halts.keySet().stream()
+                .filter(task -> halts.get(task).cause() instanceof HaltCause.DifferingReplay)
+                .toList();
+        if (!tasks.isEmpty()) {
+            runCommand(
+                    "resume --repeat-results",
+                    StateDisk.createEmpty(0),
+                    recovery -> recovery.apply(log -> Resume.clearHalts(
+                            log,
+                            log.selectHalted(List.of()).stream()
+                                    .filter(tasks::contains)
+                                    .toList(),
+                            new ResultPolicy(true, false, false))));
         }
     }
 

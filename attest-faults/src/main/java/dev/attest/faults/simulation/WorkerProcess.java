@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the production worker and store, on a simulated disk, log, clock and threads. */
@@ -253,7 +254,8 @@ final class WorkerProcess {
             onExit.run();
         } else if (failure instanceof ConfigurationException
                 && environment.scenario().damage() != null
-                && String.valueOf(failure.getMessage()).contains("this new application could repeat results")) {
+                && Stream.of("this new application could repeat results", "the control topic has lost records")
+                        .anyMatch(String.valueOf(failure.getMessage())::contains)) {
             environment.recorder().record(new Event.FirstStartRefused(name));
             endProcess();
             onExit.run();

@@ -5,19 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
+import dev.attest.program.EventTimeState;
+import dev.attest.program.LogicalTime;
+import dev.attest.program.StageKey;
+import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.ResultPolicy;
+import dev.attest.store.InputProgress;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -408,6 +420,135 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         assertThat(acceptEveryPlan(Recovery::resumeTasks))
                 .extracting(Loss::kind)
                 .contains(Loss.Kind.REPEATED_RESULTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recreatedOutputOfATaskWithoutACommitLeavesItsResultsUnverified(boolean isTrimmed) {
+        if (isTrimmed) {
+            changelog.deleteBefore(changelog.getOffsets().end());
+        } else {
+            changelog.truncateTo(0);
+        }
+        recreateTopic(output.getName().topic());
+
+        assertThat(acceptEveryPlan(Recovery::pinTopics)).extracting(Loss::kind).contains(Loss.Kind.UNVERIFIED_RESULTS);
+    }
+
+    @Test
+    void rewindDoesNotPassTheRecreationOfTheOutput() {
+        recreateTopic(output.getName().topic());
+        output = environment.getPartition(output.getName().topic(), 0);
+        acceptEveryPlan(Recovery::resumeTasks);
+        appendPayment("lost", 1);
+        machine.setEnabled(true);
+        assertThat(scheduler.runUntil(() -> !readResults(0).isEmpty(), 20_000)).isTrue();
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+        List<String> lost = readResults(0);
+        output.truncateTo(0);
+
+        runWithCrashes(Recovery::resumeTasks);
+
+        assertThat(runWorker()).isEqualTo(lost);
+    }
+
+    @Test
+    void openTransactionOfASessionWithoutAClaimIsFencedByANamedAction() {
+        SimulatedPartition control =
+                environment.cluster().getPartition(environment.getTopics().getControl());
+        long controlEnd = control.getOffsets().end();
+        environment.cluster().setTransactionTimeoutMs(900_000);
+        machine.setEnabled(true);
+        runFor(5_000);
+
+        appendPayment("open", 1);
+        assertThat(scheduler.runUntil(
+                        () -> changelog.getLastStableOffset()
+                                < changelog.getOffsets().end(),
+                        20_000))
+                .isTrue();
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        control.truncateTo(controlEnd);
+        publishHalt();
+
+        runAction(RecoveryTestBase::resumeTask);
+
+        assertThat(changelog.getLastStableOffset())
+                .isEqualTo(changelog.getOffsets().end());
+    }
+
+    @Test
+    void stateBeforeAnUnreadTakeoverGetsNoExpectation() {
+        commitProgress(progress -> InputProgress.INITIAL);
+        recreateTopic(output.getName().topic());
+        importTotal(1);
+        appendFinalHandover(0, 0);
+        publishHalt(new ControlRecord.Halt(0, "a worker's finding").withNotes(Set.of(HaltNote.DIVERGED)));
+
+        acceptEveryPlan(Recovery::resumeTasks);
+
+        try (ChangelogSource source = createProcess().openChangelog()) {
+            assertThat(ReplayExpectation.isPending(
+                            source.findLastCommit(0).record().getHeader().progress()))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void resultsOfWaitingStageRecordsAreLostWithTheirOutput() {
+        long readEnd = getInputEnd() + 5;
+        var range = new EventTimeState.ReadRange(new UUID(1, 1), getInputEnd(), readEnd, -1, StageKey.MIN);
+        var state = new EventTimeState(
+                Map.of(), Map.of(), Map.of(input, new EventTimeState.Stage(LogicalTime.MIN, range)), LogicalTime.MIN);
+        commitProgress(progress -> {
+            SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+            state.saveAttribute(attributes);
+            return progress.withAttributes(attributes);
+        });
+        recreateTopic(output.getName().topic());
+
+        assertLoss(requireAcceptance(), Loss.Kind.MISSING_RESULTS, 0, readEnd);
+    }
+
+    @Test
+    void taskWithABrokenChainAndNoHaltIsHaltedForItsReseed() {
+        processPayment("first", 1);
+        changelog.truncateTo(keptEndOffset);
+        commitProgress(progress -> progress);
+
+        runWithCrashes(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+
+        assertThat(readPublishedHalt().cause()).isInstanceOf(HaltCause.BrokenChain.class);
+        acceptEveryPlan(recovery ->
+                assertThat(recovery.recoverDisk(StateDisk.DIRECTORY)).isTrue());
+        runWithCrashes(Recovery::resumeTasks);
+        assertNextTotal(101);
+    }
+
+    @Test
+    void damagedCopyWithTheOnlyImportsIsSetAsideAfterAnAcceptance() {
+        importId("lost", streamTimeMs);
+        runWorker();
+        environment.getPartition(getImportTopic(), 0).truncateTo(0);
+        changelog.truncateTo(keptEndOffset);
+        deleteChangelogRecords();
+        var device = machine.getDisk().device();
+        device.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".run"))
+                .forEach(file -> {
+                    byte[] content = device.readFile(file);
+                    content[0] ^= 1;
+                    device.writeFile(file, content);
+                });
+
+        runWithCrashes(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+
+        assertThat(acceptEveryPlan(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY)))
+                .extracting(Loss::kind)
+                .contains(Loss.Kind.MISSING_IMPORTS);
     }
 
     @Test

@@ -88,9 +88,13 @@ abstract class RecoveryTestBase extends LoadedFleetTestBase {
     }
 
     void publishHalt() {
+        publishHalt(new ControlRecord.Halt(0, "a worker's finding"));
+    }
+
+    void publishHalt(ControlRecord.Halt halt) {
         var append = new ControlWriter(
                         environment.cluster().connect(), environment.getTopics().getControl())
-                .append(new ControlRecord.Halt(0, "a worker's finding"));
+                .append(halt);
         assertThat(scheduler.runUntil(append::isDone, 1_000)).isTrue();
     }
 

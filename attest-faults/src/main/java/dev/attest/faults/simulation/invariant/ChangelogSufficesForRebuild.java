@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
-/** Truncation never passes the rebuild start of a task's last commit, and that start never moves back. */
+/** Truncation never passes the rebuild start of a task's last commit, and that start never moves back. Damage suspends this until its repair. */
 public final class ChangelogSufficesForRebuild implements Invariant {
     private final SimulatedCluster cluster;
     private final String changelogTopic;
@@ -21,10 +21,15 @@ public final class ChangelogSufficesForRebuild implements Invariant {
 
     @Override
     public void check(Event event) {
-        isLogDamaged |= event instanceof Event.LogDamaged;
+        if (event instanceof Event.LogDamaged
+                || event instanceof Event.LogRepaired
+                || event instanceof Event.ResultsExact) {
+            isLogDamaged = event instanceof Event.LogDamaged;
+            rebuildOffsets.clear();
+        }
         if (event instanceof Event.Committed committed && !isLogDamaged) {
             long offset = committed.commit().header().rebuildStart().offset();
-            long previous = rebuildOffsets.getOrDefault(committed.partition(), 0L);
+            long previous = rebuildOffsets.getOrDefault(committed.partition(), offset);
             long logStart = cluster.getPartition(new TopicPartition(changelogTopic, committed.partition()))
                     .getOffsets()
                     .start();
