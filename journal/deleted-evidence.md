@@ -16,6 +16,7 @@
 | The changelog lost a transaction's index but not its commit record, and the coordinator wrote the marker again. The commit looked as if it had no results | The commit's header counts its output partitions. Writing the index first would do too, but readers of every release start at the commit's offset | `OutputAuditTest` |
 | A repin after the loss of the control topic wrote a new identity record. A task that had lost every commit, but not its first barrier, then looked new | That repin halts every task without a commit | `OrphanResultTest` |
 | An owner wrote to a recreated output and crashed. Its successor saw the former topic ID in the checkpoint, and inherited no writes | It does if the last commit has the current ID | `OutputAuditTest` |
+| After the loss of everything, workers that await a cut-over skip the check of a first start. `cutover --positions` then knew no predecessor, and read no output | It reads the end of its own output, and prints results beyond the positions as a repeat | `MigrationSimulationTest` |
 
 A deletion by an owner can overtake a slow reader. So a gap counts as damage only after a second read, from the changelog's present end, has found no checkpoint above it.
 

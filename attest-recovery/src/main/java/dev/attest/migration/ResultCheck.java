@@ -4,6 +4,7 @@ import dev.attest.control.InputRange;
 import dev.attest.plan.Loss;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -39,10 +40,31 @@ final class ResultCheck {
                         .orElse(List.of()));
         TakeoverPlanner.Takeover takeover =
                 groupOffsets == null ? planWithoutGroup(positions) : planWithGroup(positions, groupOffsets);
+        if (takeover.resultOffsets().isEmpty()) {
+            review.checkRisk(
+                    Risk.REPEATED_RESULTS,
+                    () -> describeRepeats(positions, groupOffsets == null ? startOffsets : groupOffsets));
+        }
         review.requireAcceptance();
         review.checkTasks(Risk.DIFFERENT_RESULTS, takeover::lostPayments);
         review.requireEqualResults();
         return takeover;
+    }
+
+    /** Finds results from {@code offsets} on in the own output, whose writer no backup, group or application names. */
+    private Optional<String> describeRepeats(List<SnapshotPosition> positions, long[] offsets) {
+        String output = predecessors.getOwnOutput();
+        ResultScan scan = new ResultScan(input, positions, offsets);
+        scan.scanTopicEnd(output);
+        return positions.stream()
+                .map(SnapshotPosition::partition)
+                .filter(task -> scan.getEndOffsets()[task] > offsets[task])
+                .findFirst()
+                .map(task ->
+                        "Topic " + output + " already has results of payments that would get new ones, such as offset "
+                                + (scan.getEndOffsets()[task] - 1) + " of " + input.getPartition(task)
+                                + ", which starts at offset " + offsets[task]
+                                + ". Give the positions after those results, or use another output");
     }
 
     private TakeoverPlanner.Takeover planWithGroup(List<SnapshotPosition> positions, long[] groupOffsets) {

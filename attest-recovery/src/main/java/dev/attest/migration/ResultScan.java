@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 final class ResultScan {
     private static final long MIN_CHUNK_OFFSETS = 1 << 10;
     private static final long MAX_CHUNK_OFFSETS = 1 << 17;
+    private static final long END_SCAN_OFFSETS = 1 << 13;
     private static final long MAX_INPUT_READ_OFFSETS = 1 << 13;
 
     /** One task's results in one output partition. Of two results of an input record, the later one counts. */
@@ -100,13 +101,19 @@ final class ResultScan {
 
     /** Call it after the fence of the application. */
     void scanTopic(String topic) {
-        scanResults(topic, result -> true);
+        scanResults(topic, Long.MAX_VALUE, result -> true);
+    }
+
+    /** Reads only the end of each partition, because a topic without matching results would be read completely. */
+    void scanTopicEnd(String topic) {
+        scanResults(topic, END_SCAN_OFFSETS, result -> true);
     }
 
     /** Covers only the results of input offsets below {@code limitOffsets}, which is indexed by task. */
     void scanTopicBelow(String topic, long[] limitOffsets) {
         scanResults(
                 topic,
+                Long.MAX_VALUE,
                 result -> result.task() < limitOffsets.length && result.inputOffset() < limitOffsets[result.task()]);
     }
 
@@ -122,7 +129,7 @@ final class ResultScan {
         return resultCount == paymentCount.sum();
     }
 
-    private void scanResults(String topic, Predicate<ScannedResult> filter) {
+    private void scanResults(String topic, long maxOffsetCount, Predicate<ScannedResult> filter) {
         TopicView output = input.cluster().findTopic(topic).orElse(null);
         if (output == null) {
             return;
@@ -136,7 +143,7 @@ final class ResultScan {
                 .orElse(0);
         long[] timeOffsets = input.cluster().fetchOffsetsAtTime(output.listPartitions(), startTimeMs);
         for (int index = 0; index < ends.length; index++) {
-            OffsetRange range = new OffsetRange(starts[index], ends[index]);
+            OffsetRange range = new OffsetRange(Math.max(starts[index], ends[index] - maxOffsetCount), ends[index]);
             boolean isCopartitioned = ends.length == inputEnds.length;
             Map<Integer, TaskResults> tasks = scanPartition(
                     output, index, range, timeOffsets[index], isCopartitioned, filter, results -> result -> true);

@@ -7,6 +7,7 @@ import java.util.List;
 /** A group of losses that a {@link Cutover} checks for, with the option that waives those checks. */
 public enum Risk {
     SKIPPED_RESULTS("--skip-results", Loss.Kind.MISSING_RESULTS),
+    REPEATED_RESULTS("--repeat-results", Loss.Kind.REPEATED_RESULTS),
     DIFFERENT_RESULTS("--accept-different-results", Loss.Kind.INCOMPLETE_STATE),
     MISSING_IMPORTS("--accept-missing-imports", Loss.Kind.MISSING_IMPORTS),
     PROVISIONAL_RESULTS("--accept-provisional-results", Loss.Kind.UNVERIFIED_RESULTS),

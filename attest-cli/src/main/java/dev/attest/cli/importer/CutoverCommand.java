@@ -92,6 +92,11 @@ public final class CutoverCommand implements Callable<Integer> {
     boolean acceptsProvisionalResults;
 
     @Option(
+            names = "--repeat-results",
+            description = "Takes over although the output has results of payments that get new ones.")
+    boolean repeatsResults;
+
+    @Option(
             names = "--accept-shorter-window",
             description = "Takes over although the old application has a longer window.")
     boolean acceptsShorterWindow;
@@ -157,6 +162,8 @@ public final class CutoverCommand implements Callable<Integer> {
                 acceptsMissingImports,
                 Risk.PROVISIONAL_RESULTS,
                 acceptsProvisionalResults,
+                Risk.REPEATED_RESULTS,
+                repeatsResults,
                 Risk.SHORTER_WINDOW,
                 acceptsShorterWindow);
         return new CutoverRequest(

@@ -10,8 +10,11 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Reset;
 import dev.attest.migration.RetiredInput;
+import dev.attest.migration.Risk;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportContent;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.IntSummaryStatistics;
@@ -106,6 +109,35 @@ class MigrationSimulationTest {
                         .map(MigrationFixture.ExpectedResult::value)
                         .toList());
         KILL_COUNTS.accept(fixture.getKillCount());
+    }
+
+    @Test
+    void positionsBeforeTheResultsInTheOutputNeedAnAcceptance() throws IOException {
+        Job old = fixture.new Job("old", "input", "output", 2, false);
+        Path stalePositions = Files.copy(writeEndPositions(), directory.resolve("stale.csv"));
+        fixture.sendPayments("input", 60);
+        fixture.assertResults("output", result -> true);
+        old.killWorker();
+        fixture.runCommand(cluster -> new Reset(cluster, "old", null, true).resetApplication(false));
+        Job next = fixture.new Job("new", "input", "output", 2, true);
+
+        assertThatThrownBy(
+                        () -> fixture.runCommand(createCutover(createRequest(next, stalePositions, List.of()), false)))
+                .hasMessageContainingAll("already has results", "--repeat-results");
+        fixture.assertResults("output", result -> true);
+
+        fixture.runCommand(MigrationFixture.createCutover(
+                new CutoverRequest(
+                        next.id,
+                        next.input,
+                        stalePositions,
+                        List.of(),
+                        true,
+                        false,
+                        Set.of(Risk.REPEATED_RESULTS),
+                        Set.of()),
+                null));
+        assertThat(fixture.readResults("output", 120)).hasSize(120);
     }
 
     /** The model needs the payments in timestamp order, so they follow the discovery of the partitions. */
