@@ -72,3 +72,7 @@ the learned partitioner, and a key that fits none is a bad record instead of new
 ## The merge during a cut-over
 
 Two of 40 seeds of `MigrationSimulationTest.backupOfAGrownInputIsRestoredExactly` gave a payment at the edge of its window the wrong status. The last part of a cut-over's replay reads no imports, and did that by skipping all gates of the `MergeGroup`. Those now include the gate that keeps a partition behind a sibling that only seems idle, so a record could overtake an older one and advance stream time. The replay now skips only the gates of priority inputs. Twelve seeds had passed, which was too few: a reordering by a few seconds changes a status only at the window's edge.
+
+## Independent test
+
+A model tester sent 38,180 payments while the input grew from 3 to 6 and 12 partitions, once while all workers were down, with producers on both counts and 5 kills. Its own oracle found no wrong result.

@@ -122,9 +122,18 @@ public record Application(
             @Nullable String deadLetterTopic) {
         this(inputs, outputs, stores, timers, windows, deadLetterTopic, false);
     }
-    /** An input and the factory of its processors. */
+    /** An input, the factory of its processors, and its start. */
     public record InputBinding<K, V>(
-            Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {
+            Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory, StartPosition start) {
+        /** Describes an input that starts at its oldest record. */
+        public InputBinding(Topic<K, V> topic, InputMode mode, Function<TaskContext, Processor<K, V>> factory) {
+            this(topic, mode, factory, StartPosition.OLDEST);
+        }
+
+        InputBinding<K, V> withStart(StartPosition position) {
+            return new InputBinding<>(topic, mode, factory, position);
+        }
+
         /** See {@link Processors#declareTable}. */
         public boolean isTable() {
             return factory instanceof Processors.TableFactory;

@@ -43,7 +43,7 @@ public final class ApplicationBuilder {
 
     ApplicationBuilder() {}
 
-    /** Adds a {@linkplain InputMode#MERGED merged} input. A new input is read from its oldest record. */
+    /** Adds a {@linkplain InputMode#MERGED merged} input. A new input is read from its oldest record, unless {@link #startAt} follows. */
     public <K, V> ApplicationBuilder addInput(Topic<K, V> topic, Function<TaskContext, Processor<K, V>> factory) {
         return addInput(topic, InputMode.MERGED, factory);
     }
@@ -54,6 +54,24 @@ public final class ApplicationBuilder {
         addDeclaration("input", topic);
         inputs.add(new Application.InputBinding<>(topic, mode, factory));
         lastCallerUses = () -> inputUses.computeIfAbsent(topic, absent -> new ArrayList<>());
+        return this;
+    }
+
+    /**
+     * Sets the start of the input that was added last. A table, a managed topic and a {@link InputMode#HELD} input have only {@link
+     * StartPosition#OLDEST}. Any other position needs feature level 4.
+     */
+    public ApplicationBuilder startAt(StartPosition position) {
+        if (inputs.isEmpty()) {
+            throw new IllegalStateException("startAt() must follow the addition of an input");
+        }
+        Application.InputBinding<?, ?> input = inputs.get(inputs.size() - 1);
+        if (position.kind() != StartPosition.Kind.OLDEST
+                && (input.isTable() || input.topic().isManaged() || input.mode() == InputMode.HELD)) {
+            throw new IllegalArgumentException("input " + input.topic().name()
+                    + " is a table, managed or held, and so cannot start at position " + position.kind());
+        }
+        inputs.set(inputs.size() - 1, input.withStart(position));
         return this;
     }
 

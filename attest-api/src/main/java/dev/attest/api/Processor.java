@@ -15,6 +15,12 @@ public interface Processor<K, V> {
     void process(InputRecord<K, V> record) throws Exception;
 
     /**
+     * Called instead of {@link #process} for a record in the {@linkplain StartPosition#withLookback lookback} before the start of the
+     * input. It can write the state that later records need, such as seen IDs. A failure is treated as in {@link #process}.
+     */
+    default void processLookback(InputRecord<K, V> record) throws Exception {}
+
+    /**
      * Sees each record up to a few hundred records before {@link #process} does, to call {@link WindowedSet#prefetch}.
      * It must not write. If it throws, the record is treated as if {@link #process} had thrown.
      */

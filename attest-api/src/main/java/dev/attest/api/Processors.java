@@ -8,7 +8,7 @@ public final class Processors {
 
     /**
      * Passes a record to {@code downstream} unless an earlier one with the same key and ID is still in {@code seenIds}.
-     * A null key is a bad record.
+     * A null key is a bad record. The IDs of a {@linkplain StartPosition#withLookback lookback} count too.
      */
     public static <K, V, M> Function<TaskContext, Processor<K, V>> deduplicate(
             WindowedSetSpec<K, M> seenIds,
@@ -27,6 +27,13 @@ public final class Processors {
                 @Override
                 public boolean reject(InputRecord<byte[], byte[]> record, String reason) throws Exception {
                     return next.reject(record, reason);
+                }
+
+                @Override
+                public void processLookback(InputRecord<K, V> record) throws Exception {
+                    if (seen.add(record.requireKey(), idExtractor.apply(record))) {
+                        next.processLookback(record);
+                    }
                 }
 
                 @Override

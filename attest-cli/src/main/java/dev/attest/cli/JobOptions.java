@@ -2,6 +2,7 @@ package dev.attest.cli;
 
 import dev.attest.api.Application;
 import dev.attest.api.Partitioner;
+import dev.attest.api.StartPosition;
 import dev.attest.payments.InputFormats;
 import dev.attest.payments.Payments;
 import java.time.Duration;
@@ -56,16 +57,17 @@ public final class JobOptions {
     }
 
     public Application createApplication() {
-        return createApplication(/* awaitsHandover= */ false);
+        return createApplication(/* awaitsHandover= */ false, StartPosition.OLDEST);
     }
 
-    public Application createApplication(boolean awaitsHandover) {
+    public Application createApplication(boolean awaitsHandover, StartPosition start) {
         return Payments.createApplication(
                 inputTopic,
                 outputTopic,
                 window,
                 partitioner,
                 awaitsHandover,
-                inputFormats == null ? InputFormats.PLAIN : InputFormats.parseList(inputFormats));
+                inputFormats == null ? InputFormats.PLAIN : InputFormats.parseList(inputFormats),
+                start);
     }
 }

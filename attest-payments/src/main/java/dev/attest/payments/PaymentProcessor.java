@@ -70,6 +70,26 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         results.emitResult(record, computeResult(record.getKey(), record.getValue(), record.getOffset()));
     }
 
+    /** Another system has decided this payment, so only its ID counts. */
+    @Override
+    public void processLookback(InputRecord<byte[], ParsedValue> record) {
+        if (record.getTimestampMs() < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
+            task.raiseWriteTimeToBrokerClock();
+        }
+        byte[] merchant = record.getKey();
+        ParsedValue value = record.getValue() instanceof ParsedValue.Formatted formatted
+                        && formats.findRefused(formatted.formats(), task.getStreamTimeMs()) == null
+                ? formatted.content()
+                : record.getValue();
+        if (merchant != null
+                && Identifiers.isValid(merchant)
+                && value instanceof ParsedValue.Payment payment
+                && partitionCheck.findExpectedPartition(merchant, hasTotal).isEmpty()) {
+            partitionCheck.addKey(merchant);
+            var unused = seenIds.add(merchant, payment.id);
+        }
+    }
+
     @Override
     public boolean reject(InputRecord<byte[], byte[]> record, String reason) {
         selectPartition(record.getPartition());

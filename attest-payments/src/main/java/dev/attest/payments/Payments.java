@@ -8,6 +8,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.api.QuerySpec;
+import dev.attest.api.StartPosition;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
 import java.nio.charset.StandardCharsets;
@@ -66,6 +67,19 @@ public final class Payments {
             Partitioner partitioner,
             boolean awaitsHandover,
             InputFormats formats) {
+        return createApplication(
+                inputTopic, outputTopic, window, partitioner, awaitsHandover, formats, StartPosition.OLDEST);
+    }
+
+    /** A new application begins at {@code start}. The payments of its lookback give no result and no total, but their IDs count. */
+    public static Application createApplication(
+            String inputTopic,
+            String outputTopic,
+            Duration window,
+            Partitioner partitioner,
+            boolean awaitsHandover,
+            InputFormats formats,
+            StartPosition start) {
         if (inputTopic.equals(outputTopic)) {
             throw new IllegalArgumentException("the input and the output are the same topic, " + inputTopic);
         }
@@ -90,6 +104,7 @@ public final class Payments {
                                         partition,
                                         task.getOutput(results),
                                         task.getHandover(payments, partition))))
+                .startAt(start)
                 .addInput(
                         IMPORTS,
                         InputMode.PRIORITY,

@@ -3,6 +3,7 @@ package dev.attest.migration;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.Lookback;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
@@ -96,6 +97,10 @@ final class ExportSource {
                 .filter(input -> input.partition() % taskCount == partition)
                 .forEach(input -> names.add(InputNames.formatName(input, partition)));
         names.removeIf(name -> !pinnedIds.containsKey(InputNames.getTopic(name)));
+        if (Lookback.isPending(progress)) {
+            throw new IllegalStateException("Task " + partition
+                    + " has not reached the start position of its input. Export once it has caught up");
+        }
         for (String topic : names) {
             if (HandoverState.fromProgress(progress, topic).equals(HandoverState.HELD)) {
                 throw new IllegalStateException("Task " + partition + " has no position in topic " + topic

@@ -76,6 +76,7 @@ public final class ControlCodec {
     private static final int CONFIRMED_POSITION = 60;
     private static final int SNAPSHOT_REQUEST = 64;
     private static final int REPLACED_CHANGELOG = 65;
+    private static final int INPUT_START = 66;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -100,6 +101,9 @@ public final class ControlCodec {
 
     private static final TaggedFields.Tag DEFINITION_SETTINGS = TaggedFields.Tag.createOptional(1);
     private static final RecordCodec<AppliedSettings> SETTINGS_CODEC = new RecordCodec<>(AppliedSettings.class);
+
+    private static final RecordCodec<ControlRecord.InputStart> INPUT_START_CODEC =
+            new RecordCodec<>(ControlRecord.InputStart.class);
 
     private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
 
@@ -136,6 +140,8 @@ public final class ControlCodec {
             key = "level-hold";
         } else if (record instanceof SnapshotRequest) {
             key = "snapshot-request";
+        } else if (record instanceof ControlRecord.InputStart start) {
+            key = "input-start/" + start.nonce();
         } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
             key = "replaced-changelog/" + changelog.topicId();
         } else if (record instanceof CommitSupplement supplement) {
@@ -218,6 +224,8 @@ public final class ControlCodec {
             writer.writeLong(LEVEL_HOLD);
         } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
             writer.writeLong(REPLACED_CHANGELOG).writeUuid(changelog.topicId());
+        } else if (record instanceof ControlRecord.InputStart start) {
+            writer.writeLong(INPUT_START).writeBytes(INPUT_START_CODEC.encode(start));
         } else if (record instanceof SnapshotRequest request) {
             writer.writeLong(SNAPSHOT_REQUEST).writeBytes(SNAPSHOT_REQUEST_CODEC.encode(request));
         } else if (record instanceof TaskProducers producers) {
@@ -336,6 +344,7 @@ public final class ControlCodec {
                 && type != CONFIRMED_POSITION
                 && type != SNAPSHOT_REQUEST
                 && type != REPLACED_CHANGELOG
+                && type != INPUT_START
                 && type != COMMIT_SUPPLEMENT
                 && type != TASK_PRODUCERS
                 && type != SHARED_OUTPUT
@@ -374,6 +383,7 @@ public final class ControlCodec {
             case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
             case LEVEL_HOLD -> new LevelHold();
             case REPLACED_CHANGELOG -> new ControlRecord.ReplacedChangelog(reader.readUuid());
+            case INPUT_START -> INPUT_START_CODEC.decode(reader.readBytes());
             case SNAPSHOT_REQUEST -> SNAPSHOT_REQUEST_CODEC.decode(reader.readBytes());
             case COMMIT_SUPPLEMENT ->
                 new CommitSupplement(

@@ -289,6 +289,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public InputStarts getInputStarts() {
+        return visible.getInputStarts();
+    }
+
+    @Override
     public Roster getRoster() {
         return visible.getRoster();
     }

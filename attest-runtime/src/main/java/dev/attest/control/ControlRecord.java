@@ -1,6 +1,7 @@
 package dev.attest.control;
 
 import dev.attest.api.Partitioner;
+import dev.attest.log.OffsetRange;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.store.CommitHash;
@@ -243,6 +244,14 @@ public sealed interface ControlRecord {
 
     /** States that a restore has replaced the changelog with {@code topicId}. A copy of it is set aside once its task has no halt. */
     record ReplacedChangelog(UUID topicId) implements ControlRecord {}
+
+    /**
+     * Proposes the start of an input. The last one before the {@link Proposal} that adds the input counts. It has no tombstone.
+     *
+     * @param nonce makes the key unique to one append attempt, so that compaction keeps the record that counts
+     * @param partitions by partition: the offsets of the lookback, which ends at the start. It is empty for the oldest records
+     */
+    record InputStart(UUID nonce, String topic, UUID topicId, List<OffsetRange> partitions) implements ControlRecord {}
 
     /** A record of another release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}

@@ -48,6 +48,7 @@ public final class ControlState implements ControlView {
     private final Map<Integer, ControlRecord.ConfirmedPosition> confirmedPositions = new ConcurrentHashMap<>();
     private final Set<UUID> replacedChangelogs = ConcurrentHashMap.newKeySet();
     private final Roster roster = new Roster();
+    private final InputStarts inputStarts = new InputStarts();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
     private volatile List<Identity> identities = List.of();
@@ -224,8 +225,15 @@ public final class ControlState implements ControlView {
             roster.setMember(member.worker(), isLive ? member : null);
         } else if (record instanceof ControlRecord.Proposal proposal) {
             if (isLive && proposal.epoch() == definitions.size() + 1) {
+                inputStarts.applyDefinition(
+                        definitions.isEmpty()
+                                ? null
+                                : definitions.get(definitions.size() - 1).value(),
+                        proposal.definition());
                 definitions.add(new Logged<>(proposal.definition(), logged.offset()));
             }
+        } else if (record instanceof ControlRecord.InputStart start) {
+            inputStarts.applyRecord(start);
         } else if (record instanceof Identity identity) {
             identities = Stream.concat(
                             identities.stream().filter(other -> !other.equals(identity)),
@@ -297,6 +305,11 @@ public final class ControlState implements ControlView {
     @Override
     public Set<UUID> getReplacedChangelogs() {
         return Collections.unmodifiableSet(replacedChangelogs);
+    }
+
+    @Override
+    public InputStarts getInputStarts() {
+        return inputStarts;
     }
 
     @Override

@@ -92,6 +92,10 @@ public interface ControlView {
     /** A hint that the next records are needed at once; see {@link ControlNotifier}. */
     default void expediteReads() {}
 
+    default InputStarts getInputStarts() {
+        return new InputStarts();
+    }
+
     default Endpoints getEndpoints() {
         return new Endpoints();
     }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -40,6 +41,7 @@ final class ExistingResultSearch {
     private final List<String> inputs;
     private final Identity actual;
     private final @Nullable ResultFormat format;
+    private final ToLongFunction<TopicPartition> startOffsets;
     private final Scheduling scheduling;
     private final Request<Boolean> isExempt;
     private final Iterator<TopicPartition> partitions;
@@ -52,7 +54,9 @@ final class ExistingResultSearch {
             List<String> outputs,
             Identity actual,
             @Nullable ResultFormat format,
+            ToLongFunction<TopicPartition> startOffsets,
             Scheduling scheduling) {
+        this.startOffsets = startOffsets;
         this.log = log;
         this.inputs = inputs;
         this.actual = actual;
@@ -172,7 +176,8 @@ final class ExistingResultSearch {
     private CompletableFuture<Optional<String>> compareWithInput(ResultFormat format, Sample sample, String topic) {
         ConsumerRecord<byte[], byte[]> result = sample.record();
         ResultFormat.Origin origin = format.findOrigin(result, sample.isTransactional());
-        if (origin == null) {
+        if (origin == null
+                || origin.offset() < startOffsets.applyAsLong(new TopicPartition(topic, origin.partition()))) {
             return NOT_FOUND;
         }
         // The identity has an input's task count, which the partition count can exceed.

@@ -10,6 +10,8 @@ import dev.attest.runtime.Scheduling;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +29,21 @@ final class FirstStartAdmission {
     private final boolean hasHeldInput;
     private final Identity actual;
     private final FirstStartOptions options;
+    private final ToLongFunction<TopicPartition> startOffsets;
     private final Scheduling scheduling;
     private @Nullable Request<Iterator<String>> otherIds;
     private @Nullable OtherApplication other;
     private @Nullable ExistingResultSearch results;
     private @Nullable String refusal;
 
-    FirstStartAdmission(Log log, Program program, Identity actual, FirstStartOptions options, Scheduling scheduling) {
+    FirstStartAdmission(
+            Log log,
+            Program program,
+            Identity actual,
+            FirstStartOptions options,
+            ToLongFunction<TopicPartition> startOffsets,
+            Scheduling scheduling) {
+        this.startOffsets = startOffsets;
         this.log = log;
         this.actual = actual;
         this.options = options;
@@ -121,7 +131,7 @@ final class FirstStartAdmission {
             return true;
         }
         if (results == null) {
-            results = new ExistingResultSearch(log, inputs, outputs, actual, format, scheduling);
+            results = new ExistingResultSearch(log, inputs, outputs, actual, format, startOffsets, scheduling);
         }
         if (!results.poll()) {
             return false;

@@ -39,6 +39,7 @@ final class IdentityRegistration implements AutoCloseable {
     private final Reconciler reconciler;
     private final MemberRegistration membership;
     private final OlderSessionFence olderSessions;
+    private final StartProposal starts;
     private @Nullable FirstStartCheck firstStartCheck;
     private @Nullable FirstStartAdmission admission;
     private @Nullable DefinitionMigration migration;
@@ -66,6 +67,7 @@ final class IdentityRegistration implements AutoCloseable {
         reconciler = new Reconciler(writer, control, scheduling);
         membership = new MemberRegistration(member, writer, control, scheduling);
         olderSessions = new OlderSessionFence(log, member.worker(), control, scheduling);
+        starts = new StartProposal(log, program, control, scheduling, context.nonces());
     }
 
     static ConfigurationException createRefusal(Topics topics, String conflict) {
@@ -128,7 +130,8 @@ final class IdentityRegistration implements AutoCloseable {
             PartitionerAdmission.checkNamedPartitioner(
                     own.partitioner(), agreement, control, getTaskCount(actual), topics);
         }
-        if (!pollMinimumLevel(actual)) {
+        // The member record lets the coordinator add an input, so its start precedes that record.
+        if (!(isAdmitted || starts.pollAppends()) || !pollMinimumLevel(actual)) {
             return;
         }
         if (agreement != handledAgreement && adoptAgreement(agreement, actual)) {
@@ -161,8 +164,12 @@ final class IdentityRegistration implements AutoCloseable {
 
     /** Returns true once the new application is known to repeat no results. */
     private boolean pollAdmission(Identity actual) {
+        if (!starts.pollOffsets()) {
+            return false;
+        }
         if (admission == null) {
-            admission = new FirstStartAdmission(log, program, actual, context.firstStart(), scheduling);
+            admission = new FirstStartAdmission(
+                    log, program, actual, context.firstStart(), starts::getStartOffset, scheduling);
         }
         if (admission.getRefusal() == null && !(membership.poll() && admission.poll())) {
             return false;
@@ -173,7 +180,7 @@ final class IdentityRegistration implements AutoCloseable {
         if (refusal != null && membership.pollWithdrawal()) {
             throw new ConfigurationException("Cannot start application '" + topics.applicationId() + "': " + refusal);
         }
-        return refusal == null;
+        return refusal == null && starts.pollAppends();
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
+import dev.attest.api.StartPosition;
 import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
 import dev.attest.program.AppliedSettings;
@@ -110,9 +111,16 @@ public final class ApplicationProgram implements Program {
 
     @Override
     public FeatureLevel getMinFeatureLevel() {
-        return application.hasOrderedStages() || !application.settings().isEmpty()
+        boolean hasStart =
+                application.inputs().stream().anyMatch(input -> input.start().kind() != StartPosition.Kind.OLDEST);
+        return application.hasOrderedStages() || !application.settings().isEmpty() || hasStart
                 ? FeatureLevel.LEVEL_4
                 : FeatureLevel.MINIMUM;
+    }
+
+    @Override
+    public StartPosition getStartPosition(String topic) {
+        return application.inputs().get(topics.inputs().indexOf(topic)).start();
     }
 
     @Override

@@ -29,6 +29,7 @@ final class InputQueue implements Handover, AutoCloseable {
     private final ExecutionContext context;
     private final @Nullable TableFreshness freshness;
     private final boolean isMerged;
+    private final long lookbackEndOffset;
     private final KeyPredictor predictor = new KeyPredictor(this);
     private Cursor cursor;
     private HandoverState handover;
@@ -58,6 +59,7 @@ final class InputQueue implements Handover, AutoCloseable {
         this.context = context;
         name = InputNames.formatName(partition, context.partition());
         InputProgress progress = context.progress();
+        lookbackEndOffset = Lookback.getEndOffset(context, name);
         handover = AddedPartitions.getHandover(progress, name);
         if (binding.mode() == InputMode.HELD
                 && handover.equals(HandoverState.NONE)
@@ -87,6 +89,7 @@ final class InputQueue implements Handover, AutoCloseable {
         context = fetched.context;
         freshness = null;
         isMerged = false;
+        lookbackEndOffset = 0;
         handover = HandoverState.NONE;
         batchStart = fetched.batchStart;
         batchEnd = batchStart;
@@ -112,6 +115,11 @@ final class InputQueue implements Handover, AutoCloseable {
     /** Returns the partition's name in the task's commits; see {@link InputNames}. */
     String getName() {
         return name;
+    }
+
+    /** Returns whether the record at {@code offset} precedes the start of the input. */
+    boolean isLookback(long offset) {
+        return offset < lookbackEndOffset;
     }
 
     private Cursor openCursor() {

@@ -359,7 +359,11 @@ final class InputRunner<K, V> {
         scope.getTransaction().begin();
         try {
             callOffset = record.getOffset();
-            current.process((InputRecord<K, V>) record);
+            if (queue.isLookback(record.getOffset())) {
+                current.processLookback((InputRecord<K, V>) record);
+            } else {
+                current.process((InputRecord<K, V>) record);
+            }
             callOffset = -1;
             scope.getTransaction().rethrowStoreInterruption();
             return null;

@@ -301,6 +301,7 @@ final class TaskExecution implements Execution {
             drainedProgress = new AppliedSettings(application.settings()).saveField(drainedProgress);
         }
         drainedProgress = SkippedInput.removePassed(drainedProgress);
+        drainedProgress = Lookback.removePassed(drainedProgress);
         slices.setUndrainedWork(false);
         inputs.forEach(input -> input.getQueue().markPosition());
         return new Staged(
@@ -346,6 +347,7 @@ final class TaskExecution implements Execution {
     private CallOrder createOrder() {
         boolean isOrdered = hasStageBuffer && application.hasOrderedStages();
         checkBuffersAreRead(isOrdered);
+        inputs.forEach(input -> Lookback.checkTopicId(context, input.getName()));
         new AppliedSettings(application.settings()).checkProgress(drainedProgress);
         if (scheduler == null) {
             scheduler = new Scheduler(application, scope, tables);

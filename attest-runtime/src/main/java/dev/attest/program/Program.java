@@ -1,6 +1,7 @@
 package dev.attest.program;
 
 import dev.attest.api.Partitioner;
+import dev.attest.api.StartPosition;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
@@ -24,6 +25,11 @@ public interface Program {
     /** Returns whether an input starts where a handover says, instead of at its oldest record. */
     default boolean hasHeldInput() {
         return false;
+    }
+
+    /** Returns the start of the input {@code topic}, if the application gains that input with this program. */
+    default StartPosition getStartPosition(String topic) {
+        return StartPosition.OLDEST;
     }
 
     default boolean hasOrderedStages() {

@@ -8,7 +8,9 @@ import dev.attest.changelog.Changelog;
 import dev.attest.commit.Participant;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlAttributes;
+import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
+import dev.attest.execution.Lookback;
 import dev.attest.log.GapCheck;
 import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
@@ -40,6 +42,7 @@ import dev.attest.watermark.TaskWatermarks;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -87,6 +90,7 @@ final class ActiveTask implements Participant {
     /** A rewrite repeats the last commit's positions under this claim, after which no owner would rewind a table. */
     private boolean hasUnsealedRewind;
 
+    private boolean hasUnsealedStart;
     private boolean hasSealedTimeline;
 
     private boolean isInFlight;
@@ -114,7 +118,7 @@ final class ActiveTask implements Participant {
         this.state = state;
         store = state.getStore();
         CommitPoint last = store.getLastCommit();
-        InputProgress progress = last == null
+        InputProgress committed = last == null
                 ? InputProgress.INITIAL
                 : InputTopicIds.checkIds(
                         CommitSupplements.completeProgress(
@@ -124,8 +128,10 @@ final class ActiveTask implements Participant {
                                 context.ownership().control()),
                         state.getDescription(),
                         topic -> agreement.isInputAddedAfter(topic, last.header()));
+        InputProgress progress = applyInputStarts(committed);
+        hasUnsealedStart = !progress.positions().equals(committed.positions());
         InputTopicIds.requireKnownIds(
-                progress,
+                committed,
                 context.program().getTopics().inputs().stream()
                         .filter(topic -> last != null && agreement.isInputAddedAfter(topic, last.header()))
                         .toList());
@@ -173,6 +179,26 @@ final class ActiveTask implements Participant {
         committedCounts = RecordCounts.fromProgress(progress);
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
+    }
+
+    private InputProgress applyInputStarts(InputProgress committed) {
+        InputProgress progress = committed;
+        for (String topic : context.program().getTopics().inputs()) {
+            ControlRecord.InputStart start =
+                    context.ownership().control().getInputStarts().findAgreedStart(topic);
+            if (start != null
+                    && start.topicId()
+                            .equals(Objects.requireNonNull(
+                                            state.getDescription().topics().get(topic))
+                                    .id())) {
+                progress = Lookback.applyStart(
+                        progress,
+                        start,
+                        changelog.partition(),
+                        context.monitor().getChangelog().getPartitionCount());
+            }
+        }
+        return progress;
     }
 
     SessionClaim getClaim() {
@@ -342,7 +368,8 @@ final class ActiveTask implements Participant {
     }
 
     private boolean needsCommit() {
-        return execution.hasStagedProgress()
+        return hasUnsealedStart
+                || execution.hasStagedProgress()
                 || watermarks.hasUnreportedProbe()
                 || snapshots.getCommitter().needsCommit();
     }
@@ -411,6 +438,7 @@ final class ActiveTask implements Participant {
                 store.setFeatureLevel(context.ownership().control().getFeatureLevel());
                 Execution.Staged staged = execution.drain();
                 hasUnsealedRewind = false;
+                hasUnsealedStart = false;
                 FeatureLevel sealLevel = context.ownership().control().getFeatureLevel();
                 hasSealedTimeline = sealLevel.isAtLeast(FeatureLevel.LEVEL_4);
                 outputs = staged.outputs();

@@ -2,16 +2,19 @@ package dev.attest.cli.worker;
 
 import dev.attest.RunningWorker;
 import dev.attest.api.Application;
+import dev.attest.api.StartPosition;
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.importer.GroupStart;
 import dev.attest.cli.importer.RetiredInputMonitor;
+import dev.attest.config.ConfigurationException;
 import dev.attest.control.PatternResultFormat;
 import dev.attest.control.ResultFormat;
 import dev.attest.payments.ImportContent;
 import dev.attest.payments.PaymentResults;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options by which a new application takes its input over from another system. */
@@ -44,6 +47,9 @@ final class HandoverOptions {
             description = "Confirms that every process of the group has ended, if its producers cannot be fenced.")
     boolean isOldSystemStopped;
 
+    @Mixin
+    StartOptions start = new StartOptions();
+
     /** Returns false unless it has set an option. */
     boolean setOption(String name, String value) {
         if (name.equals(START_FROM_GROUP)) {
@@ -53,7 +59,7 @@ final class HandoverOptions {
         } else if (name.equals(OLD_SYSTEM_STOPPED) && value.equals("true")) {
             isOldSystemStopped = true;
         } else {
-            return false;
+            return start.setOption(name, value);
         }
         return true;
     }
@@ -63,12 +69,16 @@ final class HandoverOptions {
             ConnectionOptions connection,
             JobOptions job,
             BiFunction<Application, ResultFormat, RunningWorker> starter) {
+        StartPosition position = start.createPosition(job.window);
+        if (position.kind() != StartPosition.Kind.OLDEST && (groupId != null || awaitsCutover)) {
+            throw new ConfigurationException("--start-from excludes " + START_FROM_GROUP + " and " + AWAIT_CUTOVER);
+        }
         GroupStart groupStart = groupId == null
                 ? null
                 : GroupStart.checkGroup(connection, job.inputTopic, groupId, /* startsTasks= */ !awaitsCutover)
                         .orElse(null);
         RunningWorker worker = starter.apply(
-                job.createApplication(groupStart != null || awaitsCutover),
+                job.createApplication(groupStart != null || awaitsCutover, position),
                 new PatternResultFormat(
                         PaymentResults.RESULT_PATTERN,
                         PaymentResults::parsePaymentId,

@@ -24,6 +24,9 @@ class InputGrowthIT {
     private static final int TASK_COUNT = 4;
     private static final int EVENTS_PER_SECOND = 2_000;
 
+    /** A producer retries for ever if its second batch overtakes its first one in a partition that was just added. */
+    private static final Map<String, ?> PRODUCER_SETTINGS = Map.of("max.in.flight.requests.per.connection", 1);
+
     @TempDir
     Path directory;
 
@@ -36,7 +39,7 @@ class InputGrowthIT {
             job.waitForRunningTasks(status -> true);
             // This producer keeps its first partition count. Each later one has the current count, and repeats its
             // payments.
-            job.startLoad(load -> load.setRate(EVENTS_PER_SECOND));
+            job.startLoad(load -> load.setRate(EVENTS_PER_SECOND).addClientProperties(PRODUCER_SETTINGS));
             Thread.sleep(2_000);
 
             growInput(cluster, job, 2 * TASK_COUNT);
@@ -80,6 +83,7 @@ class InputGrowthIT {
         var unused =
                 LoadGenerator.run(new LoadSettings(cluster.getBootstrapServers(), job.getInputTopic(), Workload.DEFAULT)
                         .setRange(0, (long) durationSeconds * EVENTS_PER_SECOND)
-                        .setRate(EVENTS_PER_SECOND));
+                        .setRate(EVENTS_PER_SECOND)
+                        .addClientProperties(PRODUCER_SETTINGS));
     }
 }

@@ -1,0 +1,261 @@
+package dev.attest.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.Partitioner;
+import dev.attest.api.Partitioning;
+import dev.attest.api.Processors;
+import dev.attest.api.StartPosition;
+import dev.attest.api.Topic;
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.payments.InputFormats;
+import dev.attest.payments.Payments;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** New applications and new inputs that start after their oldest records. */
+class StartPositionTest {
+    private static final int HISTORY_ROUND_COUNT = 200;
+    private static final Topic<String, String> FIRST = Topic.of("first", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> SECOND = Topic.of("second", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> COPIES = Topic.of("copies", Serdes.String(), Serdes.String());
+
+    private ChangingJobRun run;
+    private PaymentSender sender;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 6));
+    }
+
+    private void sendHistory(long seed) {
+        run = new ChangingJobRun(seed, PaymentSender.createApplication(StartPosition.OLDEST));
+        sender = new PaymentSender(run);
+        sender.sendRounds(HISTORY_ROUND_COUNT, 0, 0);
+    }
+
+    private void startPayments(StartPosition start) {
+        run.setApplication(PaymentSender.createApplication(start));
+        run.startWorkers();
+    }
+
+    private List<String> computeResults(int partition, long startOffset) {
+        return TotalsOracle.computeResults(
+                partition, sender.getPayments(partition), PaymentSender.WINDOW, startOffset, Map.of());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void idsBeforeATimestampCountUnderFaults(long seed) {
+        sendHistory(seed);
+        Instant timestamp = Instant.ofEpochMilli(sender.eventTimeMs + 1_000);
+        sender.sendRounds(20, 0.5, 0);
+        for (int partition = 0; partition < run.taskCount; partition++) {
+            run.environment.getPartition(PaymentSender.INPUT, partition).deleteBefore(100);
+        }
+        startPayments(StartPosition.atTimestamp(timestamp).withLookback(PaymentSender.WINDOW));
+        run.startFaults();
+        sender.sendRounds(60, 0.5, 200);
+        run.stopFaults();
+        sender.waitForResults();
+
+        for (int partition = 0; partition < run.taskCount; partition++) {
+            assertThat(run.readValues(PaymentSender.OUTPUT, partition))
+                    .isEqualTo(computeResults(partition, HISTORY_ROUND_COUNT));
+        }
+    }
+
+    /** A task that starts late, or again, must not find the end anew. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void endIsFixedBeforeAnyTaskRuns(long seed) {
+        sendHistory(seed);
+        startPayments(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        run.startFaults();
+        run.scheduler.schedule(15_000, run::stopFaults);
+        while (run.readControl().getAgreement() == null) {
+            sender.sendRounds(1, 0, 100);
+        }
+        long latestStartOffset = sender.getPayments(0).size();
+        run.getFleet().crashAll(true);
+        sender.sendRounds(60, 0.5, 200);
+        run.stopFaults();
+        sender.waitForResults();
+
+        for (int partition = 0; partition < run.taskCount; partition++) {
+            List<String> results = run.readValues(PaymentSender.OUTPUT, partition);
+            long startOffset = sender.getPayments(partition).size() - results.size();
+            assertThat(startOffset).isBetween((long) HISTORY_ROUND_COUNT, latestStartOffset);
+            assertThat(results).isEqualTo(computeResults(partition, startOffset));
+        }
+    }
+
+    @Test
+    void deletedIdsNeedAcceptance() {
+        sendHistory(1);
+        run.environment.getPartition(PaymentSender.INPUT, 0).deleteBefore(HISTORY_ROUND_COUNT - 10);
+        startPayments(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        assertThatThrownBy(() -> run.runFor(30_000)).hasStackTraceContaining("--earlier-ids retained");
+        assertThat(run.readControl().getAgreement()).isNull();
+
+        sendHistory(1);
+        run.environment.getPartition(PaymentSender.INPUT, 0).deleteBefore(HISTORY_ROUND_COUNT - 10);
+        startPayments(StartPosition.END.withRetainedLookback(PaymentSender.WINDOW));
+        run.runFor(30_000);
+        for (int distance : new int[] {10, 11}) {
+            sender.sendPayment(0, sender.getPayments(0).get(HISTORY_ROUND_COUNT - distance));
+        }
+        run.runFor(10_000);
+        assertThat(run.readValues(PaymentSender.OUTPUT, 0))
+                .satisfiesExactly(
+                        retained -> assertThat(retained).contains("duplicate"),
+                        deleted -> assertThat(deleted).contains("accepted"));
+    }
+
+    @Test
+    void idsInAnotherInputFormatCount() {
+        run = new ChangingJobRun(
+                1,
+                Payments.createApplication(
+                        PaymentSender.INPUT,
+                        PaymentSender.OUTPUT,
+                        PaymentSender.WINDOW,
+                        Partitioner.ANY,
+                        false,
+                        InputFormats.parseList("connect"),
+                        StartPosition.END.withLookback(PaymentSender.WINDOW)));
+        String value = new TotalsOracle.Payment("merchant", "id", 1, 0).formatValue();
+        run.sendRecord(
+                PaymentSender.INPUT,
+                0,
+                Workload.START_TIME_MS,
+                "merchant",
+                "{\"schema\":{},\"payload\":" + value + "}");
+        run.startWorkers();
+        run.runFor(30_000);
+        run.sendRecord(PaymentSender.INPUT, 0, Workload.START_TIME_MS, "merchant", value);
+        run.runFor(10_000);
+        assertThat(run.readValues(PaymentSender.OUTPUT, 0))
+                .singleElement()
+                .asString()
+                .contains("duplicate");
+    }
+
+    @Test
+    void futureTimestampIsRefused() {
+        sendHistory(1);
+        startPayments(StartPosition.atTimestamp(
+                Instant.ofEpochMilli(run.scheduler.getEpochMs()).plus(Duration.ofDays(1))));
+        assertThatThrownBy(() -> run.runFor(30_000)).hasStackTraceContaining("ahead of the brokers' clock");
+    }
+
+    @Test
+    void recordFromTheFutureDoesNotDecideTheStart() {
+        sendHistory(1);
+        run.sendRecord(
+                PaymentSender.INPUT,
+                0,
+                run.scheduler.getEpochMs() + Duration.ofDays(1).toMillis(),
+                "key",
+                "value");
+        sender.sendRounds(10, 0, 0);
+        startPayments(StartPosition.atTimestamp(Instant.ofEpochMilli(sender.eventTimeMs)));
+        assertThatThrownBy(() -> run.runFor(30_000)).hasStackTraceContaining("has a timestamp in the future");
+    }
+
+    private static ApplicationBuilder defineCopier() {
+        return Application.builder()
+                .addOutput(COPIES, Partitioning.SAME_AS_INPUT)
+                .addInput(FIRST, Processors.forward(COPIES));
+    }
+
+    private void sendToBothInputs(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            for (int partition = 0; partition < run.taskCount; partition++) {
+                for (String topic : List.of("first", "second")) {
+                    long offset = run.getEndOffset(topic, partition);
+                    run.sendRecord(topic, partition, Workload.START_TIME_MS + offset, "key", topic + offset);
+                }
+            }
+            run.runFor(200);
+        }
+    }
+
+    private void assertCopies(String topic, long startOffset) {
+        for (int task = 0; task < run.taskCount; task++) {
+            int partition = task;
+            long endOffset = run.getEndOffset(topic, partition);
+            run.waitUntil(
+                    "the copies of " + topic,
+                    () -> run.readValues("copies", partition).contains(topic + (endOffset - 1)));
+            assertThat(run.readValues("copies", partition).stream().filter(value -> value.startsWith(topic)))
+                    .containsExactlyElementsOf(LongStream.range(startOffset, endOffset)
+                            .mapToObj(offset -> topic + offset)
+                            .toList());
+        }
+    }
+
+    private static Application addSecondInput(StartPosition start) {
+        return defineCopier()
+                .addInput(SECOND, Processors.forward(COPIES))
+                .startAt(start)
+                .build();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void addedInputStartsAtItsTimestampInARollingDeployment(long seed) {
+        run = new ChangingJobRun(seed, addSecondInput(StartPosition.OLDEST));
+        run.setApplication(defineCopier().build());
+        run.startWorkers();
+        run.waitUntil("the first definition", () -> run.readControl().getAgreement() != null);
+        run.startFaults();
+        sendToBothInputs(20);
+        run.deploy(
+                addSecondInput(StartPosition.atTimestamp(Instant.ofEpochMilli(Workload.START_TIME_MS + 7))),
+                () -> sendToBothInputs(10));
+        run.stopFaults();
+        run.removeAbsentWorkers();
+
+        assertCopies("second", 7);
+        assertCopies("first", 0);
+    }
+
+    @Test
+    void startOfARolledBackCanaryDoesNotApplyToALaterDeployment() {
+        run = new ChangingJobRun(1, addSecondInput(StartPosition.OLDEST), scenario -> scenario.workerCount() == 3);
+        run.setApplication(defineCopier().build());
+        run.startWorkers();
+        sendToBothInputs(100);
+        for (Application version :
+                List.of(addSecondInput(StartPosition.END), defineCopier().build())) {
+            run.setApplication(version);
+            run.getFleet().machines().get(0).crash(false);
+            sendToBothInputs(100);
+        }
+        run.deploy(addSecondInput(StartPosition.OLDEST), () -> sendToBothInputs(10));
+
+        assertCopies("second", 0);
+    }
+
+    @Test
+    void startHasNoEffectOnAnInputThatIsAlreadyRead() {
+        run = new ChangingJobRun(1, addSecondInput(StartPosition.OLDEST));
+        run.startWorkers();
+        run.waitUntil("the first definition", () -> run.readControl().getAgreement() != null);
+        run.getFleet().crashAll(false);
+        run.setApplication(addSecondInput(StartPosition.END));
+        sendToBothInputs(20);
+
+        assertCopies("second", 0);
+    }
+}
