@@ -30,6 +30,13 @@ record DeletedTopics(DamagedLog log, int task, InputProgress progress, Map<Strin
 
     private void addLosses() {
         Set<String> usedOutputs = OutputPartitionCounts.parseCounts(progress).keySet();
+        if (formerIds.isEmpty() && usedOutputs.isEmpty() && LostCommits.mayHaveLaterResults(log, task)) {
+            addLoss(
+                    Loss.Kind.UNVERIFIED_RESULTS,
+                    List.of(),
+                    "its changelog can have lost later commits, and neither its last commit nor the control topic shows that"
+                            + " the outputs are still those of their results");
+        }
         Set<String> topics = new TreeSet<>(log.getTopics().outputs());
         topics.addAll(usedOutputs);
         topics.removeIf(topic -> !isRecreated(topic));

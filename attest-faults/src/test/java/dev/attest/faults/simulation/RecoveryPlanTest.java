@@ -436,6 +436,16 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
     }
 
     @Test
+    void lostCommitsLeaveTheResultsUnverifiedIfNothingIdentifiesTheOutput() {
+        commitProgress(progress -> progress.withAttributes(new TreeMap<>()));
+        changelog.electLeader();
+        recreateTopic(output.getName().topic());
+        recreateTopic(environment.getTopics().getControl().topic());
+
+        assertThat(acceptEveryPlan(Recovery::pinTopics)).extracting(Loss::kind).contains(Loss.Kind.UNVERIFIED_RESULTS);
+    }
+
+    @Test
     void rewindDoesNotPassTheRecreationOfTheOutput() {
         recreateTopic(output.getName().topic());
         output = environment.getPartition(output.getName().topic(), 0);

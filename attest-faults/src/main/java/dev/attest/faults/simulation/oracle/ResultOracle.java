@@ -280,7 +280,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                                     .map(ResultOracle.this::getOriginal)
                                     .toList());
                 } else if (missingCounts.merge(content, -1, Integer::sum) < 0
-                        && !isRepeatAccepted(content.route.task(), content.causes, findRepeatTimeMs(record, content))) {
+                        && !isRepeatAccepted(
+                                content.route.task(), listRepeatedInputs(content), findRepeatTimeMs(record, content))) {
                     differences.add(new Difference(
                             true, "a result is repeated: " + describeRecord(record) + ", " + describeContent(content)));
                 }
@@ -296,6 +297,15 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                                     + content.route.output() + ": " + describeContent(content)));
                 }
             });
+        }
+
+        /** A window that an abandoned state has closed without any input closes again at a later one, which no plan could name. */
+        private List<ConsumerRecord<byte[], byte[]>> listRepeatedInputs(Content content) {
+            return content.writingSteps.stream()
+                            .anyMatch(step -> !lineageSteps.contains(step)
+                                    && step.listInputs().isEmpty())
+                    ? List.of()
+                    : content.causes;
         }
 
         /** One state can imply a result twice, so those of an abandoned state repeat only once the present one writes its own. */
