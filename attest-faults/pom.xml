@@ -170,8 +170,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Each fork runs its own brokers and workers: one fork for every 3 cores, and at least one. -->
-          <forkCount>0.34C</forkCount>
+          <!-- Each fork runs its own brokers and workers: two forks for every 5 cores, and at least one. -->
+          <forkCount>0.4C</forkCount>
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>integration</runOrderStatisticsFileChecksum>
           <argLine>-Xmx1g</argLine>
