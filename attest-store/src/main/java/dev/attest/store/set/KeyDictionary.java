@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
@@ -23,13 +24,17 @@ final class KeyDictionary {
     private static final int MIN_LOOKUPS_PER_SCAN = 256;
     private static final int KEYS_SCANNED_PER_LOOKUP = 4;
 
-    private final ByteWriter keys = new ByteWriter(0);
-    private int[] offsets = new int[3];
-    private long[] hashes = new long[2];
+    private final ByteWriter keys;
+    private int[] offsets;
+    private long[] hashes;
     /** Open addressing, at most half full; each slot is a code plus 1, or 0. */
     private int[] slots = new int[4];
 
     private int keyCount;
+
+    /** The keys in {@link #slots}. Those that are added in bulk follow at the next lookup, if there is one. */
+    private int indexedCount;
+
     private boolean isSeeded;
     private final int expectedKeyCount;
     private int lookupsUntilScan = MIN_LOOKUPS_PER_SCAN;
@@ -42,7 +47,14 @@ final class KeyDictionary {
     }
 
     KeyDictionary(int expectedKeyCount) {
+        this(expectedKeyCount, 0, 0);
+    }
+
+    private KeyDictionary(int expectedKeyCount, int capacity, int capacityBytes) {
         this.expectedKeyCount = expectedKeyCount;
+        keys = new ByteWriter(capacityBytes);
+        hashes = new long[Math.max(2, capacity)];
+        offsets = new int[hashes.length + 1];
     }
 
     /** Returns an empty dictionary that expects to hold as much as this one. */
@@ -95,8 +107,20 @@ final class KeyDictionary {
                 && hasher.hashKey(keys.getArray(), offsets[code], getLength(code)) == hashes[code];
     }
 
+    /** Throws {@link CorruptionException} unless every key still has its hash. */
+    void verifyHashes(PairHasher hasher, String subject) {
+        for (int code = 0; code < keyCount; code++) {
+            if (!isIntact(code, hasher)) {
+                throw new CorruptionException("key " + code + " of " + subject + " does not match its hash");
+            }
+        }
+    }
+
     /** Returns the code of the key, or {@link #ABSENT}. */
     int findCode(long keyHash, byte[] array, int offset, int length) {
+        if (indexedCount < keyCount) {
+            rebuildSlots();
+        }
         int mask = slots.length - 1;
         int firstSlot = (int) (isSeeded ? SeededHash.hashBytes(array, offset, length) : keyHash);
         for (int distance = 0; distance < MAX_PROBE_LENGTH || isSeeded; distance++) {
@@ -106,7 +130,7 @@ final class KeyDictionary {
             }
         }
         isSeeded = true;
-        rebuildSlots(slots.length);
+        rebuildSlots();
         return findCode(keyHash, array, offset, length);
     }
 
@@ -142,8 +166,70 @@ final class KeyDictionary {
         keys.writeBytes(array, offset, length);
         hashes[keyCount] = keyHash;
         offsets[keyCount + 1] = keys.getLength();
-        insertCode(keyCount);
+        if (indexedCount == keyCount && tryInsertCode(keyCount)) {
+            indexedCount++;
+        }
         return keyCount++;
+    }
+
+    /** Reads {@code count} results of {@link #writeKey}, which are distinct. */
+    static KeyDictionary readDistinctKeys(ByteReader input, int count, PairHasher hasher) {
+        if (count > input.getRemaining()) {
+            throw new CorruptionException(input.getRemaining() + " bytes cannot hold " + count + " keys");
+        }
+        KeyDictionary result = new KeyDictionary(count, count, input.getRemaining());
+        for (int code = 0; code < count; code++) {
+            int length = input.readVarIntAtMost(Members.MAX_PAIR_BYTES);
+            int start = input.skip(length);
+            result.keys.writeBytes(input.getArray(), start, length);
+            result.hashes[code] = hasher.hashKey(input.getArray(), start, length);
+            result.offsets[code + 1] = result.keys.getLength();
+        }
+        result.keyCount = count;
+        return result;
+    }
+
+    /**
+     * Adds the keys of {@code source} in order, while this dictionary has fewer than {@code maxKeyCount} keys and {@code
+     * maxKeyBytes} bytes. Returns the code of each, or {@link #ABSENT}.
+     */
+    int[] importKeys(KeyDictionary source, int maxKeyCount, int maxKeyBytes) {
+        int[] codes = new int[source.keyCount];
+        if (keyCount == 0) {
+            copyKeys(source, maxKeyCount, maxKeyBytes);
+            Arrays.setAll(codes, code -> code < keyCount ? code : ABSENT);
+            return codes;
+        }
+        for (int start = 0; start < codes.length; start += KeyChunk.MAX_SIZE) {
+            int end = Math.min(codes.length, start + KeyChunk.MAX_SIZE);
+            loadedSum = loadKeys(source.hashes, start, end);
+            for (int code = start; code < end; code++) {
+                codes[code] = importKey(source, code, keyCount < maxKeyCount && keys.getLength() < maxKeyBytes);
+            }
+        }
+        return codes;
+    }
+
+    private int importKey(KeyDictionary source, int sourceCode, boolean mayAdd) {
+        long keyHash = source.hashes[sourceCode];
+        int code = findCode(keyHash, source.getArray(), source.offsets[sourceCode], source.getLength(sourceCode));
+        return code == ABSENT && mayAdd
+                ? addKey(keyHash, source.getArray(), source.offsets[sourceCode], source.getLength(sourceCode))
+                : code;
+    }
+
+    private void copyKeys(KeyDictionary source, int maxKeyCount, int maxKeyBytes) {
+        int count = Math.min(source.keyCount, maxKeyCount);
+        while (count > 0 && source.offsets[count - 1] >= maxKeyBytes) {
+            count--;
+        }
+        if (count == 0) {
+            return;
+        }
+        hashes = Arrays.copyOf(source.hashes, Math.max(2, Math.max(count, expectedKeyCount)));
+        offsets = Arrays.copyOf(source.offsets, hashes.length + 1);
+        keys.writeBytes(source.getArray(), 0, source.offsets[count]);
+        keyCount = count;
     }
 
     void writeSharedKeys(SharedKeys shared, ByteWriter output) {
@@ -245,23 +331,31 @@ final class KeyDictionary {
         int capacity = 2 * Integer.highestOneBit(Capacities.chooseCapacity(keyCount, expectedKeyCount));
         hashes = Arrays.copyOf(hashes, capacity);
         offsets = Arrays.copyOf(offsets, capacity + 1);
-        rebuildSlots(2 * capacity);
+        rebuildSlots();
     }
 
-    private void rebuildSlots(int slotCount) {
-        slots = new int[slotCount];
-        for (int code = 0; code < keyCount; code++) {
-            insertCode(code);
+    private void rebuildSlots() {
+        slots = new int[4 * Integer.highestOneBit(hashes.length - 1)];
+        for (indexedCount = 0; indexedCount < keyCount; indexedCount++) {
+            if (!tryInsertCode(indexedCount)) {
+                isSeeded = true;
+                rebuildSlots();
+                return;
+            }
         }
     }
 
-    private void insertCode(int code) {
+    /** Returns false if the probe is too long for slots that are not addressed by {@link SeededHash}. */
+    private boolean tryInsertCode(int code) {
         int mask = slots.length - 1;
         long hash = isSeeded ? SeededHash.hashBytes(keys.getArray(), offsets[code], getLength(code)) : hashes[code];
-        int slot = (int) hash & mask;
-        while (slots[slot] != 0) {
-            slot = (slot + 1) & mask;
+        for (int distance = 0; distance < MAX_PROBE_LENGTH || isSeeded; distance++) {
+            int slot = ((int) hash + distance) & mask;
+            if (slots[slot] == 0) {
+                slots[slot] = code + 1;
+                return true;
+            }
         }
-        slots[slot] = code + 1;
+        return false;
     }
 }

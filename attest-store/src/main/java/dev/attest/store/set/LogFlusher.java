@@ -12,25 +12,29 @@ final class LogFlusher {
     private final long expiryFloor;
     private final int[] outputCodes;
 
-    private LogFlusher(EntryLog log, RunWriter writer, long expiryFloor) {
+    private LogFlusher(EntryLog log, RunWriter writer, int[] outputCodes, long expiryFloor) {
         this.expiryFloor = expiryFloor;
         this.writer = writer;
         keys = log.getKeys();
         hasher = log.getHasher();
-        outputCodes = RunWriter.createCodeMap(keys);
+        this.outputCodes = outputCodes;
     }
 
     /** {@code log} must have a timestamp of at least {@code expiryFloor}. */
     static Run flushLog(
             EntryLog log, long expiryFloor, @Nullable BucketDigests digests, MemoryAccount memory, JobContext context) {
+        log.getKeys().verifyHashes(log.getHasher(), "the memtable");
+        KeyDictionary outputKeys = RunWriter.createDictionary(log.getKeys().getKeyCount());
+        int[] outputCodes = RunWriter.createCodeMap(log.getKeys(), log.getMinTimestamp() >= expiryFloor, outputKeys);
         RunWriter writer = new RunWriter(
                 context.createFile(),
                 Math.max(expiryFloor, log.getMinTimestamp()),
                 log.getMaxTimestamp(),
                 log.getDigestSummary(),
+                outputKeys,
                 log.getKeys().getKeyCount(),
                 FilterBuilder.forUnsortedHashes(log.getEntryCount(), memory));
-        LogFlusher flusher = new LogFlusher(log, writer, expiryFloor);
+        LogFlusher flusher = new LogFlusher(log, writer, outputCodes, expiryFloor);
         LogSorter sorter = new LogSorter(log);
         while (sorter.sortNextPartition()) {
             writer.addHashes(sorter.getHashes(), sorter.getEntryCount());

@@ -32,8 +32,15 @@ final class RunCursor {
     private final PairHasher hasher;
     private final int blockCount;
     private int nextBlock;
-    private int offset;
-    private int blockEnd;
+
+    // The entries of the current block.
+    private long[] headers = {};
+    private int[] shapes = {};
+    private int[] memberOffsets = {};
+    private long[] hashes = {};
+    private int blockEntryCount;
+    private int nextIndex;
+
     private long entryCount;
     private long digest;
 
@@ -97,28 +104,18 @@ final class RunCursor {
     }
 
     private boolean readEntry() {
-        if (offset >= blockEnd && !startBlock()) {
+        if (nextIndex == blockEntryCount && !startBlock()) {
             return false;
         }
-        long header = format.readHeader(array, offset);
-        timestamp = format.getTimestamp(header);
-        keyCode = format.getKeyCode(header);
-        shape = EntryFormat.readShape(header, array, offset + format.headerBytes());
-        memberOffset = offset + format.headerBytes() + EntryFormat.getShapeBytes(shape);
-        offset = memberOffset + Members.getLength(shape);
-        if (offset > blockEnd || keyCode >= keys.getKeyCount()) {
-            throw run.describeMalformedEntry();
-        }
+        int index = nextIndex++;
+        timestamp = format.getTimestamp(headers[index]);
+        keyCode = format.getKeyCode(headers[index]);
+        shape = shapes[index];
+        memberOffset = memberOffsets[index];
+        hash = hashes[index];
         if (keyCode == INLINE_KEY) {
-            inlineKeyLength = EntryFormat.readLength(array, offset);
-            inlineKeyOffset = offset + EntryFormat.getLengthBytes(inlineKeyLength);
-            offset = inlineKeyOffset + inlineKeyLength;
-            if (offset > blockEnd) {
-                throw run.describeMalformedEntry();
-            }
-            inlineKeyHash = hasher.hashKey(array, inlineKeyOffset, inlineKeyLength);
+            readInlineKey(index);
         }
-        hash = hasher.hashPair(getKeyHash(), shape, array, memberOffset);
         return true;
     }
 
@@ -130,16 +127,70 @@ final class RunCursor {
             run.getFile().readBlocks(nextBlock, Math.min(BLOCKS_PER_READ, blockCount - nextBlock), array, 0);
         }
         int blockOffset = nextBlock++ % BLOCKS_PER_READ * BlockFile.PAYLOAD_BYTES;
-        offset = blockOffset + EntryFormat.BLOCK_HEADER_BYTES;
-        blockEnd = EntryFormat.readBlockEnd(array, blockOffset);
+        parseEntries(blockOffset + EntryFormat.BLOCK_HEADER_BYTES, EntryFormat.readBlockEnd(array, blockOffset));
+        hashEntries();
+        nextIndex = 0;
         return true;
+    }
+
+    private void parseEntries(int start, int end) {
+        int count = 0;
+        for (int offset = start; offset < end; count++) {
+            if (count == headers.length) {
+                growArrays();
+            }
+            long header = format.readHeader(array, offset);
+            int entryShape = EntryFormat.readShape(header, array, offset + format.headerBytes());
+            offset += format.headerBytes() + EntryFormat.getShapeBytes(entryShape);
+            headers[count] = header;
+            shapes[count] = entryShape;
+            memberOffsets[count] = offset;
+            offset += Members.getLength(entryShape);
+            if (offset <= end && format.getKeyCode(header) == INLINE_KEY) {
+                int keyLength = EntryFormat.readLength(array, offset);
+                offset += EntryFormat.getLengthBytes(keyLength) + keyLength;
+            }
+            if (offset > end || format.getKeyCode(header) >= keys.getKeyCount()) {
+                throw run.describeMalformedEntry();
+            }
+        }
+        blockEntryCount = count;
+    }
+
+    private void growArrays() {
+        int capacity = Math.max(16, 2 * headers.length);
+        headers = Arrays.copyOf(headers, capacity);
+        shapes = Arrays.copyOf(shapes, capacity);
+        memberOffsets = Arrays.copyOf(memberOffsets, capacity);
+        hashes = new long[capacity];
+    }
+
+    /** The keys' hashes are loaded in a loop of their own, so that their cache misses overlap. */
+    private void hashEntries() {
+        for (int index = 0; index < blockEntryCount; index++) {
+            hashes[index] = keys.getHash(Math.max(0, format.getKeyCode(headers[index])));
+        }
+        for (int index = 0; index < blockEntryCount; index++) {
+            long keyHash = hashes[index];
+            if (format.getKeyCode(headers[index]) == INLINE_KEY) {
+                readInlineKey(index);
+                keyHash = inlineKeyHash;
+            }
+            hashes[index] = hasher.hashPair(keyHash, shapes[index], array, memberOffsets[index]);
+        }
+    }
+
+    private void readInlineKey(int index) {
+        int offset = memberOffsets[index] + Members.getLength(shapes[index]);
+        inlineKeyLength = EntryFormat.readLength(array, offset);
+        inlineKeyOffset = offset + EntryFormat.getLengthBytes(inlineKeyLength);
+        inlineKeyHash = hasher.hashKey(array, inlineKeyOffset, inlineKeyLength);
     }
 
     private static KeyDictionary readDictionary(Run run, PairHasher hasher) {
         RunLayout layout = run.getLayout();
         ByteReader input = run.getFile().read(layout.getDictionaryStart(), layout.dictionaryBytes());
-        KeyDictionary keys = new KeyDictionary();
-        keys.readKeys(input, layout.keyCount(), hasher);
+        KeyDictionary keys = KeyDictionary.readDistinctKeys(input, layout.keyCount(), hasher);
         input.requireEnd();
         return keys;
     }

@@ -24,14 +24,13 @@ final class RunMerger {
     private final long[] hashes = new long[ENTRIES_PER_CALL];
     private int hashCount;
 
-    private RunMerger(List<RunCursor> cursors, RunWriter writer, long expiryFloor) {
+    private RunMerger(List<RunCursor> cursors, int[][] keyCodes, RunWriter writer, long expiryFloor) {
         this.inputs = cursors.toArray(RunCursor[]::new);
         this.writer = writer;
         this.expiryFloor = expiryFloor;
-        keyCodes = new int[inputs.length][];
+        this.keyCodes = keyCodes;
         tree = new long[2 * inputs.length];
         for (int input = 0; input < inputs.length; input++) {
-            keyCodes[input] = RunWriter.createCodeMap(inputs[input].keys);
             tree[inputs.length + input] = advanceInput(input);
         }
         for (int node = inputs.length - 1; node > 0; node--) {
@@ -59,6 +58,16 @@ final class RunMerger {
             minTimestamp = Math.min(minTimestamp, run.getLayout().minTimestamp());
             maxTimestamp = Math.max(maxTimestamp, run.getLayout().maxTimestamp());
         }
+        KeyDictionary keys = RunWriter.createDictionary(
+                runs.stream().mapToLong(run -> run.getLayout().keyCount()).sum());
+        int[][] keyCodes = new int[runs.size()][];
+        long unassignedCount = 0;
+        // The largest input is usually the last, and the first import is only a copy.
+        for (int input = runs.size() - 1; input >= 0; input--) {
+            boolean areAllWritten = runs.get(input).getLayout().minTimestamp() >= expiryFloor;
+            keyCodes[input] = RunWriter.createCodeMap(cursors.get(input).keys, areAllWritten, keys);
+            unassignedCount += areAllWritten ? 0 : keyCodes[input].length;
+        }
         DigestSummary digestSummary = RunSet.sumDigestSummaries(runs);
         MemoryAccount memory = runs.get(0).getMemory();
         RunWriter writer = new RunWriter(
@@ -66,26 +75,13 @@ final class RunMerger {
                 Math.max(expiryFloor, minTimestamp),
                 maxTimestamp,
                 digestSummary,
-                countKeys(cursors),
+                keys,
+                keys.getKeyCount() + unassignedCount,
                 FilterBuilder.forSortedHashes(
                         digestSummary.count(),
                         memory,
                         digestSummary.count() <= maxResidentEntryCount ? null : context.createFile()));
-        return new RunMerger(cursors, writer, expiryFloor).writeRun(digests, memory);
-    }
-
-    /** Counts the distinct dictionary keys, up to the limit of a run. */
-    private static int countKeys(List<RunCursor> cursors) {
-        KeyDictionary union = new KeyDictionary();
-        for (RunCursor cursor : cursors) {
-            KeyDictionary keys = cursor.keys;
-            for (int code = 0;
-                    code < keys.getKeyCount() && union.getKeyCount() < 1 << EntryFormat.MAX_KEY_BITS;
-                    code++) {
-                union.findOrAddKey(keys.getHash(code), keys.getArray(), keys.getOffset(code), keys.getLength(code));
-            }
-        }
-        return union.getKeyCount();
+        return new RunMerger(cursors, keyCodes, writer, expiryFloor).writeRun(digests, memory);
     }
 
     private Run writeRun(@Nullable BucketDigests digests, MemoryAccount memory) {

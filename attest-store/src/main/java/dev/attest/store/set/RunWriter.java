@@ -13,6 +13,7 @@ final class RunWriter {
     /** Bounds the memory of a merge. Further keys are stored in their entries. */
     private static final int MAX_DICTIONARY_BYTES = 1 << 20;
 
+    private static final int MAX_KEY_COUNT = (1 << EntryFormat.MAX_KEY_BITS) - 1;
     private static final int UNASSIGNED = -2;
 
     private final BlockFileWriter output;
@@ -32,17 +33,18 @@ final class RunWriter {
     private int inlineKeyOffset;
     private int inlineKeyLength;
 
-    /** The caller writes or subtracts each entry of {@code input}, and adds the hashes of those that it writes. */
+    /** The caller writes or subtracts each entry of {@code input}, and adds the hashes of those that it writes. The writer adds to {@code keys}, which has at most {@code maxKeyCount} keys. */
     RunWriter(
             BlockFileWriter output,
             long minTimestamp,
             long maxTimestamp,
             DigestSummary input,
-            int maxKeyCount,
+            KeyDictionary keys,
+            long maxKeyCount,
             FilterBuilder filter) {
-        int keyBits = Math.min(EntryFormat.MAX_KEY_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(maxKeyCount));
+        int keyBits = Math.min(EntryFormat.MAX_KEY_BITS, Long.SIZE - Long.numberOfLeadingZeros(maxKeyCount));
         this.output = output;
-        this.keys = new KeyDictionary(Math.min(maxKeyCount, (1 << keyBits) - 1));
+        this.keys = keys;
         this.format = EntryFormat.forRange(minTimestamp, maxTimestamp, keyBits);
         this.maxTimestamp = maxTimestamp;
         this.filter = filter;
@@ -50,8 +52,19 @@ final class RunWriter {
         digest = input.digest();
     }
 
-    /** Returns the array in which {@link #mapKeyCode} remembers its results for {@code source}. */
-    static int[] createCodeMap(KeyDictionary source) {
+    /** Returns an empty dictionary for a run whose inputs have {@code inputKeyCount} keys together. */
+    static KeyDictionary createDictionary(long inputKeyCount) {
+        return new KeyDictionary((int) Math.min(inputKeyCount, MAX_KEY_COUNT));
+    }
+
+    /**
+     * Returns the array in which {@link #mapKeyCode} has its results for {@code source}. If all its entries are written, its keys
+     * are added to {@code target} now, in sequence, instead of with a cache miss at each first use.
+     */
+    static int[] createCodeMap(KeyDictionary source, boolean areAllWritten, KeyDictionary target) {
+        if (areAllWritten) {
+            return target.importKeys(source, MAX_KEY_COUNT, MAX_DICTIONARY_BYTES);
+        }
         int[] codeMap = new int[source.getKeyCount()];
         Arrays.fill(codeMap, UNASSIGNED);
         return codeMap;

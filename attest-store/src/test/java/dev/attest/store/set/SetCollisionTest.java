@@ -55,6 +55,7 @@ class SetCollisionTest {
                 0,
                 0,
                 new DigestSummary(pairs.getSize(), 0),
+                new KeyDictionary(),
                 keyCount,
                 FilterBuilder.forUnsortedHashes(pairs.getSize(), memory));
         for (int index = 0; index < pairs.getSize(); index++) {
