@@ -34,6 +34,9 @@ final class CommittedEntries implements KeyValueReader {
     /** A smaller cache would be dropped after its first chunk. */
     private static final long MIN_CHUNK_CACHE_BYTES = 64 << 10;
 
+    /** The number of applied entries whose cache misses overlap. */
+    private static final int APPLY_CHUNK_SIZE = 64;
+
     final VersionLog log = new VersionLog();
     final VersionIndex index;
     final RunList runs;
@@ -89,24 +92,50 @@ final class CommittedEntries implements KeyValueReader {
 
     /** Applies encoded entries. No uncommitted layer is open. */
     void applyEntries(ByteReader input) {
-        byte[] array = input.getArray();
+        // An entry has at least 2 bytes.
+        int chunkSize = Math.min(APPLY_CHUNK_SIZE, input.getRemaining() / 2 + 1);
+        long[] keyHashes = new long[chunkSize];
+        long[] addresses = new long[chunkSize];
+        int[] missingPositions = new int[chunkSize];
         while (input.getRemaining() > 0) {
-            int keyLength = input.readVarInt();
-            int valueLength = input.readVarInt() - 1;
-            int keyStart = input.skip(keyLength);
-            int valueStart = input.skip(Math.max(0, valueLength));
-            long keyHash = Entries.hashKey(array, keyStart, keyLength);
-            long address = index.findVersion(array, keyStart, keyLength, keyHash);
-            if (address < frozenEnd
-                    || log.getValueLength(address) != valueLength
-                    || log.hasFlag(address, VersionLog.CLEAN)) {
-                long previous = address;
-                address = log.appendVersion(array, keyStart, keyLength, valueLength, 0, previous);
-                index.replaceVersion(keyHash, previous, address);
+            int start = input.getPosition();
+            int count = hashKeys(input, keyHashes);
+            index.loadVersions(keyHashes, 0, count, addresses, missingPositions);
+            input.setRange(start, input.getPosition() + input.getRemaining());
+            for (int position = 0; position < count; position++) {
+                applyEntry(input, keyHashes[position]);
             }
-            log.setValue(address, keyHash, array, valueStart);
         }
         committedEnd = log.getTail();
+    }
+
+    /** Reads entries until {@code keyHashes} is full, and returns their number. */
+    private static int hashKeys(ByteReader input, long[] keyHashes) {
+        int count = 0;
+        while (count < keyHashes.length && input.getRemaining() > 0) {
+            int keyLength = input.readVarInt();
+            int valueLength = input.readVarInt() - 1;
+            keyHashes[count++] = Entries.hashKey(input.getArray(), input.skip(keyLength), keyLength);
+            input.skip(Math.max(0, valueLength));
+        }
+        return count;
+    }
+
+    private void applyEntry(ByteReader input, long keyHash) {
+        byte[] array = input.getArray();
+        int keyLength = input.readVarInt();
+        int valueLength = input.readVarInt() - 1;
+        int keyStart = input.skip(keyLength);
+        int valueStart = input.skip(Math.max(0, valueLength));
+        long address = index.findVersion(array, keyStart, keyLength, keyHash);
+        if (address < frozenEnd
+                || log.getValueLength(address) != valueLength
+                || log.hasFlag(address, VersionLog.CLEAN)) {
+            long previous = address;
+            address = log.appendVersion(array, keyStart, keyLength, valueLength, 0, previous);
+            index.replaceVersion(keyHash, previous, address);
+        }
+        log.setValue(address, keyHash, array, valueStart);
     }
 
     /** Applies the sealed layer, which ends at {@code sealedEnd}. */
