@@ -146,8 +146,12 @@ final class PackedEntries {
         for (int distance = 0; distance < keyCount; distance++) {
             int index = nextIndex + distance - (nextIndex + distance < keyCount ? 0 : keyCount);
             int length = keys.getLength(index);
-            for (prefixLength = 0;
-                    prefixLength < PREFIX_LENGTH_COUNT && prefixLength + length <= keyLength;
+            // The keys of a store nearly always have one layout, so only the likeliest key is tried in all.
+            boolean isLayoutFixed = distance > 0 && !affixes.isEmpty();
+            int minPrefixLength = isLayoutFixed ? affixes.get(0).prefixLength() : 0;
+            int maxPrefixLength =
+                    Math.min(isLayoutFixed ? minPrefixLength : PREFIX_LENGTH_COUNT - 1, keyLength - length);
+            for (prefixLength = minPrefixLength; prefixLength <= maxPrefixLength;
                     prefixLength++) {
                 if (Bytes.areEqual(
                         length, keys.getArray(), keys.getOffset(index), input.getArray(), keyStart + prefixLength)) {
