@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** The committed versions between two addresses, as a flush sees them on its own thread. */
@@ -36,24 +37,38 @@ record FrozenMemtable(VersionLog log, long start, long end) {
     }
 
     private long[] selectVersions() {
-        BitSet selected = new BitSet(Math.toIntExact(end - start));
-        BitSet absentFromRuns = new BitSet();
+        long[] addresses = new long[1 + Math.min(1 << 16, getIndex(end) / 2)];
+        int count = 0;
+        BitSet replaced = new BitSet(getIndex(end));
+        BitSet absentFromRuns = new BitSet(getIndex(end));
         for (long address = log.findVersion(start, end); address < end; address = log.findNextVersion(address, end)) {
-            if (!log.hasFlag(address, VersionLog.DEAD)) {
+            int flags = log.getFlags(address);
+            if ((flags & VersionLog.DEAD) == 0) {
                 long previous = log.getPrevious(address);
-                boolean isAbsent = log.hasFlag(address, VersionLog.NEW);
+                boolean isAbsent = (flags & VersionLog.NEW) != 0;
                 if (previous >= start) {
-                    selected.clear((int) (previous - start));
-                    isAbsent = absentFromRuns.get((int) (previous - start));
+                    replaced.set(getIndex(previous));
+                    isAbsent = absentFromRuns.get(getIndex(previous));
                 }
                 if (isAbsent) {
-                    absentFromRuns.set((int) (address - start));
+                    absentFromRuns.set(getIndex(address));
                 }
-                if (!log.hasFlag(address, VersionLog.CLEAN) && (!isAbsent || log.getValueLength(address) >= 0)) {
-                    selected.set((int) (address - start));
+                if ((flags & VersionLog.CLEAN) == 0 && (!isAbsent || log.getValueLength(address) >= 0)) {
+                    addresses = count < addresses.length ? addresses : Arrays.copyOf(addresses, 2 * count);
+                    addresses[count++] = address;
                 }
             }
         }
-        return selected.stream().mapToLong(distance -> start + distance).toArray();
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            addresses[keptCount] = addresses[index];
+            keptCount += replaced.get(getIndex(addresses[index])) ? 0 : 1;
+        }
+        return Arrays.copyOf(addresses, keptCount);
+    }
+
+    /** No two versions have the same result. */
+    private int getIndex(long address) {
+        return Math.toIntExact((address - start) / VersionLog.HEADER_BYTES);
     }
 }

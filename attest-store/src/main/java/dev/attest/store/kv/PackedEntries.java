@@ -151,8 +151,7 @@ final class PackedEntries {
             int minPrefixLength = isLayoutFixed ? affixes.get(0).prefixLength() : 0;
             int maxPrefixLength =
                     Math.min(isLayoutFixed ? minPrefixLength : PREFIX_LENGTH_COUNT - 1, keyLength - length);
-            for (prefixLength = minPrefixLength; prefixLength <= maxPrefixLength;
-                    prefixLength++) {
+            for (prefixLength = minPrefixLength; prefixLength <= maxPrefixLength; prefixLength++) {
                 if (Bytes.areEqual(
                         length, keys.getArray(), keys.getOffset(index), input.getArray(), keyStart + prefixLength)) {
                     missCount--;

@@ -93,6 +93,11 @@ final class RangeIndex {
         return Bytes.getInt(image, PART_BYTES * index + LENGTH_OFFSET);
     }
 
+    long getPosition(int index) {
+        verifyRange(PART_BYTES * index, PART_BYTES * (index + 1));
+        return Bytes.getLong(image, PART_BYTES * index + POSITION_OFFSET);
+    }
+
     ByteReader readPart(BlockFile file, int index, byte[] buffer) {
         return file.read(Bytes.getLong(image, PART_BYTES * index + POSITION_OFFSET), getLength(index), buffer);
     }

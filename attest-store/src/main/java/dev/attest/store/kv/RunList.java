@@ -164,6 +164,7 @@ final class RunList {
     }
 
     void trimPages() {
+        readers.forEach(RunReader::releaseWindow);
         pageBudget.updateDemand(0);
         if (pageBudget.isShort()) {
             readers.forEach(reader -> reader.getCache().trimPages());

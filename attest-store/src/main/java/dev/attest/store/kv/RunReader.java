@@ -20,6 +20,9 @@ final class RunReader extends EntryCursor {
     /** With fewer pages, the searches of one batch would read the same ones again and again. */
     private static final int MIN_PAGES_FOR_PARALLEL_LOAD = 128;
 
+    private static final int MAX_KEPT_BUFFER_BYTES = 2 * BlockFile.BLOCK_BYTES;
+    private static final int MAX_READ_AHEAD_BYTES = 15 * BlockFile.PAYLOAD_BYTES;
+
     private final Run run;
     private final PageCache cache;
 
@@ -30,6 +33,13 @@ final class RunReader extends EntryCursor {
     private int chunkStart;
     private int chunkEnd;
     private int chunkChecksum;
+
+    /** The array of {@link #chunk} has the file from {@code windowStart} up to {@code windowEnd}, at {@code windowOffset}. */
+    private long windowStart;
+
+    private long windowEnd;
+    private int windowOffset;
+    private long scannedBytes;
 
     /** Every entry of the chunk before {@code seekPosition} is below {@code seekKey}. */
     private byte @Nullable [] seekKey;
@@ -155,6 +165,9 @@ final class RunReader extends EntryCursor {
 
     private void seekInPage(byte[] key) {
         int index = Objects.requireNonNull(page).chunks().findPart(key);
+        scannedBytes = 0;
+        // No checksum in memory covers the chunks that were read ahead.
+        windowEnd = 0;
         if (index != chunkIndex) {
             readChunk(index);
         } else {
@@ -167,15 +180,43 @@ final class RunReader extends EntryCursor {
         seekPosition = position;
     }
 
+    /** Frees what a long scan has read ahead. Only a seek may follow. */
+    void releaseWindow() {
+        if (chunk.getArray().length > MAX_KEPT_BUFFER_BYTES) {
+            chunk = new ByteReader(Bytes.EMPTY);
+            chunkIndex = -1;
+            windowEnd = 0;
+        }
+    }
+
     private void readChunk(int index) {
         chunkIndex = -1;
-        // A buffer that grew for a large value is not kept.
-        byte[] buffer = chunk.getArray().length <= 2 * BlockFile.BLOCK_BYTES ? chunk.getArray() : Bytes.EMPTY;
-        chunk = Objects.requireNonNull(page).chunks().readPart(run.getFile(), index, buffer);
+        RangeIndex chunks = Objects.requireNonNull(page).chunks();
+        long position = chunks.getPosition(index);
+        int length = chunks.getLength(index);
+        if (position + length > windowEnd) {
+            readWindow(position, length);
+        }
         chunkIndex = index;
-        chunkStart = chunk.getPosition();
-        chunkEnd = chunkStart + chunk.getRemaining();
-        chunkChecksum = SpanChecksums.computeChecksum(chunk.getArray(), chunkStart, chunk.getRemaining());
+        chunkStart = windowOffset + (int) (position - windowStart);
+        chunkEnd = chunkStart + length;
+        chunk.setRange(chunkStart, chunkEnd);
+        chunkChecksum = SpanChecksums.computeChecksum(chunk.getArray(), chunkStart, length);
         seekKey = null;
+    }
+
+    /** Reads ahead by a quarter of what the scan has read since its seek. */
+    private void readWindow(long position, int chunkLength) {
+        long aheadBytes = Math.min(MAX_READ_AHEAD_BYTES, scannedBytes / 4);
+        int length =
+                (int) Math.max(chunkLength, Math.min(aheadBytes, run.getFile().getLength() - position));
+        // A buffer that grew for a large value is not kept.
+        boolean isKept = chunk.getArray().length <= MAX_KEPT_BUFFER_BYTES + aheadBytes;
+        windowEnd = 0;
+        chunk = run.getFile().read(position, length, isKept ? chunk.getArray() : Bytes.EMPTY);
+        windowOffset = chunk.getPosition();
+        windowStart = position;
+        windowEnd = position + length;
+        scannedBytes += length;
     }
 }

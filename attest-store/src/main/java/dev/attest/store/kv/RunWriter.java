@@ -22,7 +22,7 @@ final class RunWriter {
     private long pageBytes;
     private byte[] pageKey = Bytes.EMPTY;
     private byte[] chunkKey = Bytes.EMPTY;
-    private long chunkStart = -1;
+    private int maxChunkBytes;
 
     private RunWriter(BlockFileWriter file) {
         this.file = file;
@@ -49,12 +49,23 @@ final class RunWriter {
         return writer == null ? null : writer.finish(transition, hasLabel);
     }
 
+    /** {@link #buffer} collects the entries of the current chunk. */
     private void addEntry(EntryCursor entry) {
-        buffer.truncate(0);
+        int start = buffer.getLength();
         entry.writeEntry(buffer);
-        if (chunkStart >= 0
-                && (buffer.getLength() > file.getBlockRemaining()
-                        || file.getBlockRemaining() == BlockFile.PAYLOAD_BYTES)) {
+        if (start == 0 || buffer.getLength() > maxChunkBytes) {
+            startChunk(entry, start);
+        }
+        if (pageKeyCount == keyHashes.length) {
+            keyHashes = Arrays.copyOf(keyHashes, 2 * pageKeyCount);
+        }
+        keyHashes[pageKeyCount++] = entry.hashKey();
+    }
+
+    /** {@code entry} is in the buffer from index {@code start} on. A chunk ends in the block in which its first entry ends. */
+    private void startChunk(EntryCursor entry, int start) {
+        if (start > 0) {
+            buffer.truncate(start);
             endChunk();
             if (chunkIndex.getCount() == CHUNKS_PER_PAGE) {
                 endPage();
@@ -62,23 +73,20 @@ final class RunWriter {
             if (file.getBlockRemaining() < MAX_PADDING_BYTES) {
                 file.padToBlock();
             }
+            entry.writeEntry(buffer);
         }
-        if (chunkStart < 0) {
-            chunkStart = file.getPosition();
-            chunkKey = entry.copyKey();
-        }
+        chunkKey = entry.copyKey();
         if (pageKeyCount == 0) {
             pageKey = chunkKey;
-        } else if (pageKeyCount == keyHashes.length) {
-            keyHashes = Arrays.copyOf(keyHashes, 2 * pageKeyCount);
         }
-        keyHashes[pageKeyCount++] = entry.hashKey();
-        file.write(buffer);
+        maxChunkBytes = buffer.getLength()
+                + Math.floorMod(file.getBlockRemaining() - buffer.getLength(), BlockFile.PAYLOAD_BYTES);
     }
 
     private void endChunk() {
-        chunkIndex.addPart(chunkKey, chunkStart, file.getPosition() - chunkStart);
-        chunkStart = -1;
+        chunkIndex.addPart(chunkKey, file.getPosition(), buffer.getLength());
+        file.write(buffer);
+        buffer.truncate(0);
     }
 
     private void endPage() {
@@ -94,7 +102,6 @@ final class RunWriter {
     private Run finish(StateTransition transition, boolean hasLabel) {
         endChunk();
         endPage();
-        buffer.truncate(0);
         pageIndex.drainTo(buffer);
         file.write(buffer);
 

@@ -30,10 +30,11 @@ final class VersionLog {
     /** The key had no live entry before this version. */
     static final int NEW = 4;
 
+    static final int HEADER_BYTES = 16;
+
     private static final int FLAG_BITS = 3;
     private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
     private static final int PADDING = -1;
-    private static final int HEADER_BYTES = 16;
     private static final int LENGTH_MULTIPLIER = 0x9E3779B9;
     private static final int DISTANCE_MULTIPLIER = 0x85EBCA6B;
     private static final long VALUE_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -262,7 +263,7 @@ final class VersionLog {
     }
 
     int compareKey(long address, byte[] array, int start, int end) {
-        return Arrays.compareUnsigned(
+        return Entries.compareKeys(
                 getSegment(address), getKeyStart(address), getValueStart(address), array, start, end);
     }
 
