@@ -88,9 +88,36 @@ Most had one cause: the default recovery was not total. It skipped a disk that w
 - Two inputs can cause equal lines of a timer. A result is now attributed to the commit that wrote it.
 - The forged fork had the positions of one commit and the state of its parent. No owner writes that, and after a lost tail nothing can show it.
 
-### Still open
+### One rule for recreated topics
 
-The last two campaigns had 7 failures in about 1,130 seeds and 6 in about 700, and each showed new causes. So the rate has fallen from 20% to below 1%, but the list is not complete, and no run of 20,000 seeds has passed.
+The campaigns after those fixes failed in 7 of about 1,130 seeds, and then in 21 of 8,000. The audit's causes are in [lost-decision.md](lost-decision.md) and [deleted-evidence.md](deleted-evidence.md). Most of the plans' causes had one shape: the code printed a loss where it had *detected* one, and the evidence for that was lost too. The repin looked only at the outputs that the last commit named, so a task without a commit, or with one from before its first result, printed nothing.
+
+| Option | Outcome |
+| --- | --- |
+| A check for each further case | Rejected. Three seeds needed three checks, and a fourth followed |
+| Every halted task after any election of its changelog is unverified | Rejected. With its outputs intact, the search for orphan results is a proof, and a job other than payments would need an acceptance after each rolling restart of the brokers |
+| For each task and recreated topic, only the last commit bounds the loss, and only if the changelog proves that it is final: the same topic ID, no later election or transaction, no deleted records in its place. Otherwise the loss has no bound | Chosen (`DeletedTopics`). It replaced two checks. The recoveries that needed no acceptance still need none, since each recreated output already printed a loss |
+
+The rule does not cover the comparison of a state with its results (`PositionPlan`), which remains a list of cases. No campaign since has failed in it.
+
+| Other cause | Fix |
+| --- | --- |
+| Without the control topic, and with a last commit from before the first result, nothing identifies the output | The results are unverified unless that commit is final |
+| The printed range ended at a stage's position, although later records were processed | It ends at the read offset |
+| A rewind passed the recreation of its output, and repeated the former topic's results without a printed loss | It stops at the last commit that used the former topic |
+| A rewind to a held task's first commit, which has no handover attribute, got a replay expectation, which deferred the handover for ever | No expectation without a position, if a takeover is unread |
+| The control topic lost the halt of a task with a broken chain. The disk's copy was kept, but only a halted task can be reseeded | Keeping a copy halts its task |
+| A copy with a bad block had the only imports. It could be neither used nor set aside | It is set aside after an acceptance |
+| The control topic lost a claim whose session had an open transaction, so a named action waited for its timeout | The plan fences the writer that holds the last stable offset |
+| A reseed notes its source before its commit, so after a crash the same loss had another text and hash | A loss names positions, not that source |
+| The control topic was recreated between a starting worker's request for its end and the first fetch, so the worker waited for ever | The reader asks again after 10 s without a record |
+
+Four failures were the simulation's:
+
+- It demanded a rewrite of a trimmed changelog although the task had moved meanwhile. An acquisition halts instead, as documented.
+- Its operator repeated a differing replay for ever. An input had replaced a lost payment by one with the same ID and another amount, for which the runbook has `resume --repeat-results`. The operator uses that only after a lost input tail.
+- A window that an abandoned state had closed without input was attributed to the later input that closed it again.
+- Damage can delete evidence that only a later election needs. Such an unproven loss gets one more recovery for each task.
 
 ## Wrong guesses
 

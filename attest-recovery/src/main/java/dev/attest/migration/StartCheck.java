@@ -81,8 +81,11 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
     private void checkTask(int task, OffsetRange retained) {
         SnapshotPosition position = replay.positions().get(task);
         HandoverState state = phases.getHandover(task);
-        // No takeover begins while a task is held, so that task has lost its state since. The others need nothing.
-        if (phases.isAnyHeld() && state.isFinal() && InputPhase.hasPlan(phases.getCommit(task), phases.getName(task))) {
+        // A pending task can have lost its state since the takeover. A recovery can have moved the start of the others,
+        // which need nothing.
+        if (!phases.listPendingPartitions().isEmpty()
+                && state.isFinal()
+                && InputPhase.hasPlan(phases.getCommit(task), phases.getName(task))) {
             return;
         }
         if (state.equals(HandoverState.NONE)) {

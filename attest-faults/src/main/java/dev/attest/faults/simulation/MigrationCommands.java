@@ -5,7 +5,6 @@ import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
 import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Importer;
-import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCrash;
 import java.io.IOException;
@@ -27,6 +26,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class MigrationCommands {
     private static final Duration TIMEOUT = Duration.ofMinutes(7);
     private static final long DAMAGED_TIMEOUT_MS = 30_000;
     private static final int MAX_KILL_COUNT = 3;
+    private static final Pattern ACCEPTANCE = Pattern.compile("--accept (\\p{XDigit}+)");
 
     private final Simulation simulation;
     private final Environment environment;
@@ -141,8 +143,9 @@ final class MigrationCommands {
                         try {
                             createCutover(positions, List.of(), acceptedHashes).run(cluster);
                             return;
-                        } catch (AcceptanceRequiredException e) {
-                            if (!acceptedHashes.add(e.getPlan().computeHash())) {
+                        } catch (RuntimeException e) {
+                            Matcher hash = ACCEPTANCE.matcher(String.valueOf(e.getMessage()));
+                            if (!hash.find() || !acceptedHashes.add(hash.group(1))) {
                                 throw e;
                             }
                         }

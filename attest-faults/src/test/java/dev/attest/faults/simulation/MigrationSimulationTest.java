@@ -4,15 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.execution.HandoverState;
 import dev.attest.execution.InputPhase;
 import dev.attest.faults.simulation.MigrationFixture.Job;
 import dev.attest.log.PublishedOffset;
+import dev.attest.log.Topics;
 import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Reset;
 import dev.attest.migration.RetiredInput;
 import dev.attest.migration.Risk;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportContent;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -138,6 +146,40 @@ class MigrationSimulationTest {
                         Set.of()),
                 null));
         assertThat(fixture.readResults("output", 120)).hasSize(120);
+    }
+
+    @Test
+    void cutoverOfOneTaskIsRepeatedAfterARecoveryHasMovedTheStartOfAnother() {
+        Job job = fixture.new Job("new", "input", "output", 2, true);
+        var cutover = createCutover(createRequest(job, writeEndPositions(), List.of()), false);
+        fixture.runCommand(cutover);
+        fixture.sendPayments("input", 60);
+        fixture.assertResults("output", result -> true);
+        job.killWorker();
+        fixture.scheduler.runFor(60_000);
+        commitHandover(job, 0, offset -> new HandoverState(0, offset, false));
+        commitHandover(job, 1, offset -> new HandoverState(offset, offset, true));
+        job.restartWorker(MigrationFixture.WINDOW);
+
+        assertThatThrownBy(() -> fixture.runCommand(cutover)).hasMessageContaining("--accept");
+    }
+
+    /** Appends a commit with the handover that {@code handoverAtOffset} gives for the task's input position. */
+    private void commitHandover(Job job, int task, LongFunction<HandoverState> handoverAtOffset) {
+        var scheduling = new BlockingScheduling(fixture.scheduler, () -> fixture.scheduler.runFor(5));
+        try (var source = new ChangelogSource(fixture.cluster.connect(), job.id, () -> scheduling)) {
+            CommitHeader last = source.findLastCommit(task).record().getHeader();
+            InputProgress progress = handoverAtOffset
+                    .apply(last.progress().positions().get(job.input).offset())
+                    .replaceAttribute(last.progress(), job.input);
+            String changelog = Topics.createInternal(job.id).getChangelog();
+            var transaction = fixture.cluster.beginTransaction();
+            new CommitChain(last, source.getOffsets(task).end(), last.sessionId(), last.claimOffset())
+                    .createProgressCommit(progress)
+                    .encodeParts(1 << 20)
+                    .forEach(part -> transaction.append(new ProducerRecord<>(changelog, task, null, part)));
+            transaction.commit();
+        }
     }
 
     /** The model needs the payments in timestamp order, so they follow the discovery of the partitions. */
