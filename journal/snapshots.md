@@ -72,7 +72,9 @@ A model tester found that the workers deleted processed imports after the trunca
 
 The same tester copied another application's objects under this one's prefix. They passed `snapshot verify`, and `restore` offered them, because only the object names had the application ID: a checkpoint names a changelog by its topic ID, and a restore expects that to differ. Each manifest now has its own prefix, which every read compares.
 
-The state still passes through the changelog, written by one process. A commit that only names the old snapshot would let the workers load it in parallel, but the manifest names the former topic ID and offsets, and the new changelog lacks the commit that proves it. That is not built.
+At first the state passed through the changelog, written by one process, which had also read every object once before to check it. A restore now [adopts](region-failover.md#the-state) the snapshot, and the workers load it. The command reads objects only after a load has failed.
+
+A replay that differed was repeated four times, because `recover resume` assumes that the operator has corrected a setting. Nothing changes between the rounds of one `restore`, so it now prints the plan that accepts the state.
 
 ## Cost
 

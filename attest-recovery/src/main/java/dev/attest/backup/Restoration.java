@@ -144,15 +144,14 @@ public final class Restoration {
         for (int round = 0; round < MAX_ROUND_COUNT; round++) {
             SnapshotSource source = new SnapshotSource(storeUri, store, listStoredTasks());
             recovery.restoreMirroredTasks(source, isSourceStopped);
-            recovery.restoreTasks(source.tasks(), scratchDirectory);
+            recovery.restoreTasks(source, scratchDirectory);
             if (waitForTasks(statusSource, deadlineMs)) {
                 environment.printLine("Every task is running.");
                 return;
             }
         }
         throw new RefusalException(
-                "tasks have halted again after " + MAX_ROUND_COUNT + " resumes. 'attest recover' prints their halts."
-                        + " If a replay differs, 'attest recover resume --repeat-results' continues without the comparison");
+                "tasks have halted again after " + MAX_ROUND_COUNT + " resumes. 'attest recover' prints their halts");
     }
 
     /** Returns true once all tasks are live, and false if a halt is published. */

@@ -64,20 +64,26 @@ final class Applications {
                 topics.keySet().stream().filter(Applications::isImportTopic).toList()) {
             String id = name.substring(
                     0, name.length() - Payments.IMPORTS.resolveName("").length());
-            try {
-                if (!id.equals(ownId) && isApplication(id) && condition.test(id)) {
-                    ids.add(id);
-                }
-            } catch (AuthorizationException expected) {
-                // The application belongs to another Kafka user.
-            } catch (RuntimeException e) {
-                topics.keySet().retainAll(cluster.listTopics().keySet());
-                if (isApplication(id)) {
-                    throw e;
-                }
+            if (!id.equals(ownId) && testApplication(id, condition)) {
+                ids.add(id);
             }
         }
         return ids;
+    }
+
+    /** Repeats {@code condition} if it fails and a listed topic was deleted. */
+    private boolean testApplication(String id, Predicate<String> condition) {
+        try {
+            return isApplication(id) && condition.test(id);
+        } catch (AuthorizationException expected) {
+            // The application belongs to another Kafka user.
+            return false;
+        } catch (RuntimeException e) {
+            if (!topics.keySet().retainAll(cluster.listTopics().keySet())) {
+                throw e;
+            }
+            return testApplication(id, condition);
+        }
     }
 
     boolean hasControlTopic(String id) {

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.store.CommitHeader;
+import dev.attest.store.InputProgress;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import java.util.List;
@@ -28,6 +29,11 @@ interface CopySource {
     /** Reads all of {@code copy}, and returns what is damaged, or null. */
     @Nullable
     String findDamage(Copy copy);
+
+    /** Commits the state of {@code copy} by naming it, and deletes the earlier records. Requires {@link #isBackup}. */
+    default void adoptCopy(Copy copy, OperatorSession session, InputProgress progress) {
+        throw new UnsupportedOperationException("no worker can read this copy");
+    }
 
     /** Returns a store with the state of {@code copy}, to which the caller can apply later commits, and which it closes. */
     TaskStore openCopy(Copy copy);

@@ -88,6 +88,7 @@ public final class DamagedLog implements AutoCloseable {
     private final Set<UUID> fencedSessionIds = new HashSet<>();
     private Plan.Builder plan = new Plan.Builder();
     private boolean isNamedAction;
+    private boolean isRestore;
     private final List<Consumer<DamagedLog>> nextActions = new ArrayList<>();
     private final Map<Integer, List<LostResults>> lostResultsByTask = new HashMap<>();
 
@@ -554,6 +555,15 @@ public final class DamagedLog implements AutoCloseable {
 
     void requireFencedSession(UUID sessionId) {
         unfencedSessionIds.add(sessionId);
+    }
+
+    void setRestore(boolean value) {
+        isRestore = value;
+    }
+
+    /** Returns whether the command is {@code attest restore}, which has tried the snapshots and has no option but {@code --accept}. */
+    boolean isRestore() {
+        return isRestore;
     }
 
     boolean isNamedAction() {

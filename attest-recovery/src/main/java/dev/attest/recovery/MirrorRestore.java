@@ -191,7 +191,11 @@ final class MirrorRestore {
                         "task " + task.getPartition() + " has started during this command, by another one or by"
                                 + " a cut-over. 'attest recover resume' lets it continue");
             }
-            session.adoptSnapshot(task.getSnapshot(), source.uri(), task.prepareProgress(own));
+            session.adoptSnapshot(
+                    task.getSnapshot(),
+                    source.uri(),
+                    task.prepareProgress(own),
+                    session.getChain().claimOffset());
         }
     }
 

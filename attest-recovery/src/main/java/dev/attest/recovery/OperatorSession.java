@@ -289,9 +289,20 @@ final class OperatorSession implements AutoCloseable {
         writeRecords(source);
     }
 
-    /** Commits the state of another changelog's {@code snapshot} by naming it, and deletes all earlier records. */
-    void adoptSnapshot(StoredSnapshot snapshot, URI storeUri, InputProgress progress) {
-        // The log start must pass the rebuild start, which is 0, and the barrier can have that offset.
+    /** Commits the state of another changelog's {@code snapshot} by naming it, and deletes all earlier records. See {@link #createChain} for {@code claimOffset}. */
+    void adoptSnapshot(StoredSnapshot snapshot, URI storeUri, InputProgress progress, long claimOffset) {
+        // At no time may the log appear to have the adoption's rebuild start, which is 0. The barrier can have that
+        // offset.
+        log.waitForResult(
+                "the truncation of " + changelog,
+                log.getWritingLog()
+                        .deleteRecords(
+                                changelog,
+                                Math.max(
+                                        1,
+                                        log.getSource()
+                                                .getOffsets(changelog.partition())
+                                                .start())));
         long startOffset = chain.nextOffset() + 1;
         var location = new SnapshotCatalog.Location(
                 storeUri.toString(),
@@ -299,7 +310,7 @@ final class OperatorSession implements AutoCloseable {
                 /* isShared= */ true,
                 Optional.of(snapshot.task().changelogId()));
         CommitRecord adoption = new CommitChain(
-                        chain.parent(), startOffset, chain.sessionId(), chain.claimOffset(), chain.minVersion())
+                        chain.parent(), startOffset, chain.sessionId(), claimOffset, chain.minVersion())
                 .createAdoptionCommit(
                         addTimeline(progress, snapshot.getCommit()), snapshot.getCommit(), location, snapshot.entry());
         writeRecords(records -> records.accept(adoption));

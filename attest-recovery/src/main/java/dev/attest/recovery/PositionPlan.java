@@ -195,7 +195,7 @@ final class PositionPlan {
         long startOffset = InputProbe.getOffsets(log, input).start();
         if (offset == 0 && startOffset > 0) {
             addLoss(
-                    Loss.Kind.MISSING_RESULTS,
+                    selectUnreadKind(input),
                     input,
                     0,
                     startOffset,
@@ -204,12 +204,20 @@ final class PositionPlan {
                             + startOffset + ". Pass --skip-results to continue without them");
         } else {
             log.addImpliedLoss(new Loss(
-                    Loss.Kind.MISSING_RESULTS,
+                    selectUnreadKind(input),
                     partition,
                     List.of(),
                     input + " was recreated, so any records of the former topic from offset " + offset + " on are lost"
                             + (startOffset == 0 ? "" : ", and those of the current one before offset " + startOffset)));
         }
+    }
+
+    /** Returns what the task loses with records of {@code input} that it has not read. */
+    private Loss.Kind selectUnreadKind(TopicPartition input) {
+        TaskImports imports = TaskImports.findImports(log, partition, progress);
+        return imports != null && imports.partition().equals(input)
+                ? Loss.Kind.MISSING_IMPORTS
+                : Loss.Kind.MISSING_RESULTS;
     }
 
     /** A state from before the recreation of the import topic has none of its rows, and no result shows that. */
@@ -271,7 +279,8 @@ final class PositionPlan {
         // The results can name the offsets of a former topic, so a repeated command must not compare them.
         isMoved |= !isUncertain;
         TopicPartition input = InputNames.parseName(topic, partition);
-        rewind = policy.mayRepeat() ? null : Rewind.findReplayStart(log, input, progress);
+        // A restore has no reason to expect another outcome of the same replay.
+        rewind = policy.mayRepeat() || log.isRestore() ? null : Rewind.findReplayStart(log, input, progress);
         if (rewind != null) {
             progress = rewind.getProgress();
             return;
@@ -286,10 +295,23 @@ final class PositionPlan {
                 "its replay of " + topic + " " + ReplayExpectation.HALT_PHRASE
                         + (policy.mayRepeat()
                                 ? ""
-                                : ", and Kafka no longer has the records to repeat it. Reseed from a newer disk, or pass"
-                                        + " --repeat-results to accept the replayed state"));
+                                : log.isRestore()
+                                        ? ". If the workers' window or partitioner was wrong, correct it and run 'attest recover resume', which repeats the replay"
+                                        : ", and Kafka no longer has the records to repeat it. Reseed from a newer disk, or pass"
+                                                + " --repeat-results to accept the replayed state"));
         for (TopicPartition other : InputNames.listPartitions(input.topic(), partition, progress)) {
             progress = ReplayExpectation.replaceAttribute(progress, log.getName(other), null);
+        }
+        TaskImports imports = TaskImports.findImports(log, partition, progress);
+        if (imports != null
+                && FormerPositions.getOffset(progress, imports.partition().topic())
+                        < failed.order().offsetBeforeResults()) {
+            // These imports still precede the first new result.
+            progress = ReplayExpectation.replaceAttribute(
+                    progress,
+                    topic,
+                    ReplayExpectation.createEmpty(failed.endOffset(), /* comparesValues= */ true)
+                            .withOrder(failed.order()));
         }
     }
 
@@ -365,7 +387,7 @@ final class PositionPlan {
         long position = FormerPositions.getOffset(progress, log.getName(input));
         if (unread.offset() > position) {
             log.addImpliedLoss(new Loss(
-                    Loss.Kind.MISSING_RESULTS,
+                    selectUnreadKind(input),
                     partition,
                     List.of(new InputRange(input.topic(), input.partition(), position, unread.offset())),
                     "Kafka has deleted that input before the task read it"));

@@ -6,7 +6,6 @@ import dev.attest.plan.Plan;
 import dev.attest.plan.PlanExecutor;
 import dev.attest.plan.Planner;
 import dev.attest.plan.RefusalException;
-import dev.attest.snapshot.StoredTask;
 import dev.attest.store.CommitHash;
 import dev.attest.store.engine.TaskInspector;
 import java.nio.file.Path;
@@ -39,6 +38,7 @@ public final class Recovery {
     private final Set<String> diskTopics = new TreeSet<>();
     private final Set<CommitHash> verifiedCommits = new HashSet<>();
     private int stepCount;
+    private boolean isRestore;
 
     public Recovery(RecoveryEnvironment environment, Set<String> acceptedHashes) {
         this(environment, acceptedHashes, List.of(), ResultPolicy.EXACT, /* isDryRun= */ false);
@@ -144,12 +144,13 @@ public final class Recovery {
     }
 
     /**
-     * Writes a snapshot of {@code stored} to the changelog of each halted task that the log cannot rebuild, and then continues as
+     * Gives a snapshot of {@code source} to each halted task that the log cannot rebuild, and then continues as
      * {@link #resumeTasks}.
      *
      * @param scratchDirectory has room for one task
      */
-    public void restoreTasks(List<StoredTask> stored, Path scratchDirectory) {
+    public void restoreTasks(SnapshotSource source, Path scratchDirectory) {
+        isRestore = true;
         boolean areStopped = areWorkersStopped();
         repairTopics(this::isSelected, areStopped);
         List<Integer> halted = haltDamagedTasks(this::isSelected, areStopped);
@@ -162,9 +163,9 @@ public final class Recovery {
                     (log, tasks) -> Reseed.writeBackups(
                             log,
                             tasks,
-                            sources.computeIfAbsent(log, absent -> new SnapshotCopies(log, stored, scratchDirectory)),
+                            sources.computeIfAbsent(log, absent -> new SnapshotCopies(log, source, scratchDirectory)),
                             policy));
-            runDefaultAction(log -> SnapshotRestore.markReplacedChangelogs(log, stored));
+            runDefaultAction(log -> SnapshotRestore.markReplacedChangelogs(log, source.tasks()));
         }
         resumeTasks();
     }
@@ -258,6 +259,7 @@ public final class Recovery {
 
     private void runAction(Consumer<DamagedLog> action, boolean isNamed) {
         try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
+            log.setRestore(isRestore);
             runPlans(log, action, isNamed);
         }
     }

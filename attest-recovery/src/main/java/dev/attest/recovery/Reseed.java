@@ -304,17 +304,23 @@ public final class Reseed {
                 });
         boolean isMirror =
                 !copy.identity().clusterId().equals(log.getDescription().clusterId());
+        boolean isAdopted = copies.isBackup()
+                && !mayNeedRewind
+                && newest.hash().equals(copy.commit().hash())
+                && !Repin.needsReseed(log, partition);
         log.addStep(
-                "write the state of task " + partition + " with input " + DamagedLog.formatPositions(progress)
-                        + " to the changelog" + (mayNeedRewind ? "" : ", and delete the records before it"),
+                (isAdopted ? "commit the snapshot" : "write the state") + " of task " + partition + " with input "
+                        + DamagedLog.formatPositions(progress) + " to the changelog"
+                        + (mayNeedRewind ? "" : ", and delete the records before it"),
                 () -> {
-                    try (TaskStore store = copies.openCopy(copy);
+                    try (TaskStore store = isAdopted ? null : copies.openCopy(copy);
                             OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);
-                        if (!descendants
-                                .readCommits(commit -> applyCommit(log, session, store, commit))
-                                .hash()
-                                .equals(newest.hash())) {
+                        if (store != null
+                                && !descendants
+                                        .readCommits(commit -> applyCommit(log, session, store, commit))
+                                        .hash()
+                                        .equals(newest.hash())) {
                             throw new RefusalException(
                                     "the changelog of task " + partition + " has changed; run the command again");
                         }
@@ -337,8 +343,12 @@ public final class Reseed {
                                             session.createChain(newest).getNextPosition()));
                         }
                         log.setStateSource(partition, source);
-                        commitState(session, store, newest, progress);
-                        if (!mayNeedRewind) {
+                        if (store == null) {
+                            copies.adoptCopy(copy, session, progress);
+                        } else {
+                            commitState(session, store, newest, progress);
+                        }
+                        if (store != null && !mayNeedRewind) {
                             session.deleteEarlierRecords();
                         }
                         log.updateNotes(

@@ -16,7 +16,6 @@ import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
-import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import dev.attest.store.Timeline;
 import java.util.ArrayList;
@@ -359,16 +358,13 @@ record Rewind(
                 source.openChangelog(partition).partition(),
                 end,
                 log.getEnvironment().getScheduling());
-        // The commit of a recovery action does not list every store.
-        Map<String, StoreDefinition> stores = new TreeMap<>();
         source.readCommits(partition, source.getOffsets(partition).start(), 0, UnreadableRecords.SKIP, commit -> {
             if (commit.record().getHeader().sequence() >= firstSequence
                     && commit.offset() >= startOffset
                     && commit.offset() <= end.offset()) {
-                commit.record().listStores().forEach(definition -> stores.put(definition.name(), definition));
                 replay.applyCommit(commit);
             }
         });
-        replay.verifyState(List.copyOf(stores.values()));
+        replay.verifyState(store.listStores());
     }
 }

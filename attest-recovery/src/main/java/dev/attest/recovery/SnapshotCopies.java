@@ -10,6 +10,7 @@ import dev.attest.store.InputProgress;
 import dev.attest.store.TaskStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,15 +27,17 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotCopies implements CopySource {
     private final DamagedLog log;
     private final Map<Integer, List<StoredTask>> storedByTask;
+    private final URI storeUri;
     private final Path scratchDirectory;
     private final Map<Integer, Optional<StoredSnapshot>> selected = new HashMap<>();
     private @Nullable StoredTask downloaded;
 
     /** {@code scratchDirectory} gets the files of one task at a time. */
-    SnapshotCopies(DamagedLog log, List<StoredTask> stored, Path scratchDirectory) {
+    SnapshotCopies(DamagedLog log, SnapshotSource source, Path scratchDirectory) {
+        storeUri = source.uri();
         this.log = log;
         this.scratchDirectory = scratchDirectory;
-        storedByTask = stored.stream().collect(Collectors.groupingBy(StoredTask::partition));
+        storedByTask = source.tasks().stream().collect(Collectors.groupingBy(StoredTask::partition));
     }
 
     @Override
@@ -87,13 +90,17 @@ final class SnapshotCopies implements CopySource {
     }
 
     private Optional<StoredSnapshot> findLatest(StoredTask stored) throws IOException {
+        // The workers verify what they load, in parallel. If that fails, the task halts with a commit that names the
+        // snapshot.
+        boolean isFirstAttempt = log.findLastCommit(stored.partition()) == null;
         StoredSnapshot aheadOfResults = null;
         for (StoredSnapshot snapshot : readSnapshots(log, stored)) {
             requireOwnCluster(snapshot);
             requireRestorable(log, snapshot);
             boolean isAhead =
                     isAheadOfResults(stored.partition(), snapshot.getCommit().progress());
-            if ((!isAhead || aheadOfResults == null) && hasIntactObjects(log, snapshot)) {
+            if ((!isAhead || aheadOfResults == null)
+                    && ((!isAhead && isFirstAttempt) || hasIntactObjects(log, snapshot))) {
                 if (!isAhead) {
                     return Optional.of(snapshot);
                 }
@@ -197,7 +204,17 @@ final class SnapshotCopies implements CopySource {
         return false;
     }
 
-    /** The selection has checked the hashes, and {@link #openCopy} checks the entries. */
+    @Override
+    public void adoptCopy(Copy copy, OperatorSession session, InputProgress progress) {
+        session.adoptSnapshot(
+                getSnapshot(copy), storeUri, progress, copy.commit().claimOffset());
+    }
+
+    private StoredSnapshot getSnapshot(Copy copy) {
+        return Objects.requireNonNull(selected.get(copy.identity().partition())).orElseThrow();
+    }
+
+    /** Each reader of the files checks their entries. */
     @Override
     public @Nullable String findDamage(Copy copy) {
         return null;
@@ -205,9 +222,7 @@ final class SnapshotCopies implements CopySource {
 
     @Override
     public TaskStore openCopy(Copy copy) {
-        StoredSnapshot snapshot = Objects.requireNonNull(
-                        selected.get(copy.identity().partition()))
-                .orElseThrow();
+        StoredSnapshot snapshot = getSnapshot(copy);
         try {
             if (downloaded != null) {
                 downloaded.deleteDownload(log.getEnvironment().getFileSystem(), scratchDirectory);

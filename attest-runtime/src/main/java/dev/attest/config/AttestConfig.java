@@ -206,6 +206,11 @@ public final class AttestConfig implements KafkaConfig {
                     atLeast(0),
                     LOW,
                     "The least state of a task that this worker requests as files. It rebuilds smaller copies from the changelog.")
+            // A store gives backups and a failover to another region, and shortens the changelog from a window to
+            // hours. It is off
+            // because only the operator knows a durable one, and the changelog then no longer suffices without it. Set
+            // it for any
+            // production state that is large or cannot be computed again (journal/snapshots.md).
             .define(
                     SNAPSHOT_STORE,
                     STRING,

@@ -23,6 +23,9 @@ public interface TaskStore extends AutoCloseable {
     @Nullable
     CommitPoint getDurableCommit();
 
+    /** Returns the definitions of the stores that the state has. */
+    List<StoreDefinition> listStores();
+
     /** Returns whether the store holds the whole state at its last commit: false during a rebuild, true when empty. */
     boolean isComplete();
 

@@ -52,7 +52,7 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
             runCommand(
                     "restore",
                     StateDisk.createEmpty(0),
-                    recovery -> recovery.restoreTasks(environment.bucket().listTasks(), StateDisk.DIRECTORY));
+                    recovery -> recovery.restoreTasks(environment.bucket().createSource(), StateDisk.DIRECTORY));
         } else {
             runCommand("resume", StateDisk.createEmpty(0), Recovery::resumeTasks);
         }

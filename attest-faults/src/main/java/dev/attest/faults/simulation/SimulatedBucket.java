@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import dev.attest.objectstore.MissingObjectException;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
+import dev.attest.recovery.SnapshotSource;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.snapshot.SnapshotService;
 import dev.attest.snapshot.StoredTask;
@@ -10,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +90,14 @@ final class SimulatedBucket {
                 process == null ? SnapshotSettings.DEFAULT : settings.apply(process),
                 uri -> connect(process),
                 executor);
+    }
+
+    SnapshotSource createSource(List<StoredTask> tasks) {
+        return new SnapshotSource(URI.create("s3://bucket/"), connect(null), tasks);
+    }
+
+    SnapshotSource createSource() {
+        return createSource(listTasks());
     }
 
     List<StoredTask> listTasks() {

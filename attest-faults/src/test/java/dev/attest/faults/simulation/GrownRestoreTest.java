@@ -88,7 +88,7 @@ class GrownRestoreTest extends LoadedFleetTestBase {
                         .runCommand(
                                 Set.of(),
                                 recovery -> recovery.restoreTasks(
-                                        environment.bucket().listTasks(), StateDisk.DIRECTORY)))
+                                        environment.bucket().createSource(), StateDisk.DIRECTORY)))
                 .isTrue();
 
         runFor(20_000);

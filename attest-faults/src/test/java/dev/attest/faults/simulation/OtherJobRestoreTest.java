@@ -44,7 +44,7 @@ class OtherJobRestoreTest extends LoadedFleetTestBase {
         new RecoverProcess(environment, fleet, new History(environment.workload(), 2), StateDisk.createEmpty(2))
                 .runCommand(
                         acceptedHashes,
-                        recovery -> recovery.restoreTasks(environment.bucket().listTasks(), StateDisk.DIRECTORY));
+                        recovery -> recovery.restoreTasks(environment.bucket().createSource(), StateDisk.DIRECTORY));
     }
 
     @Test

@@ -9,12 +9,15 @@ import dev.attest.api.Partitioner;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Payments;
+import dev.attest.payments.Total;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.ResultPolicy;
-import dev.attest.recovery.SnapshotSource;
+import dev.attest.recovery.Resume;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -324,6 +327,51 @@ class RegionFailoverTest {
         run.checkTarget();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replayThatLacksAnImportHaltsUntilItsStateIsAccepted(boolean isRepeated) {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(0);
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal("other".getBytes(UTF_8), "EUR".getBytes(UTF_8), new Total(100, 1));
+        run.source
+                .getCluster()
+                .append(new ProducerRecord<>(Payments.IMPORTS.resolveName("app"), 0, 0L, null, batch.toByteArray()));
+        run.runFor(1_000);
+        ProducerRecord<byte[], byte[]> payment = run.ledger.createPayment();
+        run.source
+                .getCluster()
+                .append(new ProducerRecord<>(
+                        Region.INPUT,
+                        0,
+                        payment.timestamp(),
+                        "other".getBytes(UTF_8),
+                        payment.value(),
+                        payment.headers()));
+        run.sendPayments(run.source, 50);
+        run.runUntil(run.source::hasAllResults, run.source);
+        run.mirrorTopic(Region.OUTPUT, 51);
+        run.mirrorTopic(Region.INPUT, 10);
+        run.sendPayments(run.target, 50);
+        run.stopSource();
+        Plan plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan();
+        if (isRepeated) {
+            ResultPolicy policy = new ResultPolicy(false, false, false, /* mayExpireLate= */ true);
+            run.target.createProcess().runAction(log -> Resume.clearHalts(log, List.of(0), policy));
+            run.runFor(10_000);
+            plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                    .getPlan();
+        }
+        assertThat(plan.losses()).extracting(Loss::kind).containsExactly(Loss.Kind.INCOMPLETE_STATE);
+        restoreTasks(plan.computeHash());
+
+        run.runUntil(run.target::hasAllResults, run.target);
+        run.ledger.checkResults(run.target.readRecords(Region.OUTPUT, 0).stream()
+                .filter(result -> !new String(result.key(), UTF_8).equals("other"))
+                .toList());
+    }
+
     @Test
     void repeatedInputOfTheMirrorIsAPrintedLoss() {
         mirrorUpToSnapshot();
@@ -471,9 +519,8 @@ class RegionFailoverTest {
                 .createProcess()
                 .runCommand(
                         Set.of(),
-                        recovery -> recovery.restoreMirroredTasks(
-                                new SnapshotSource(Region.STORE, run.bucket.connect(null), run.bucket.listTasks()),
-                                /* isSourceStopped= */ true));
+                        recovery ->
+                                recovery.restoreMirroredTasks(run.bucket.createSource(), /* isSourceStopped= */ true));
         run.runFor(20_000);
 
         assertThat(run.target.fleet.countCopies(1, PhaseName.RUNNING)).isOne();

@@ -2,27 +2,39 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.backup.SnapshotVerification;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.log.Topics;
+import dev.attest.migration.Cluster;
+import dev.attest.migration.Successors;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Payments;
+import dev.attest.payments.Total;
 import dev.attest.plan.AcceptanceRequiredException;
+import dev.attest.plan.Loss;
+import dev.attest.plan.Plan;
 import dev.attest.recovery.Recovery;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.snapshot.StoredTask;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -144,7 +156,8 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
     }
 
     private void restoreTasks(String... acceptedHashes) {
-        runCommand(Set.of(acceptedHashes), recovery -> recovery.restoreTasks(bucket.listTasks(), StateDisk.DIRECTORY));
+        runCommand(
+                Set.of(acceptedHashes), recovery -> recovery.restoreTasks(bucket.createSource(), StateDisk.DIRECTORY));
     }
 
     private void loseBothTopics() {
@@ -235,8 +248,9 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
                 .isNotEmpty()
                 .allMatch(finding ->
                         finding.contains("was written to " + own.objects().prefix()));
-        assertThatThrownBy(() ->
-                        runCommand(Set.of(), recovery -> recovery.restoreTasks(List.of(copied), StateDisk.DIRECTORY)))
+        assertThatThrownBy(() -> runCommand(
+                        Set.of(),
+                        recovery -> recovery.restoreTasks(bucket.createSource(List.of(copied)), StateDisk.DIRECTORY)))
                 .isInstanceOfSatisfying(
                         AcceptanceRequiredException.class,
                         e -> assertThat(e.getPlan().losses())
@@ -252,6 +266,7 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
         loseBothTopics();
         startWorkersAgain();
         restoreTasks();
+        runFor(20_000);
         bucket.setInterceptor((process, operation, key, call) -> {
             assertThat(key.startsWith(firstPrefix) && key.endsWith(".run"))
                     .as(key)
@@ -309,6 +324,91 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
         assertThat(fleet.machines().get(0).getDisk().device().listFiles())
                 .noneMatch(file -> file.toString().contains("set-aside"));
+    }
+
+    @Test
+    void workersLoadTheSnapshotThemselves() {
+        runUntilResultsFollowTheLastSnapshot();
+        loseBothTopics();
+        loseDisks();
+        startWorkersAgain();
+        bucket.setInterceptor((process, operation, key, call) -> {
+            assertThat(process == null && key.endsWith(".run")).as(key).isFalse();
+            call.apply();
+        });
+        restoreTasks();
+        assertExactResults();
+    }
+
+    @Test
+    void earlierSnapshotReplacesAnAdoptedOneThatNoWorkerCanLoad() {
+        runUntilResultsFollowTheLastSnapshot();
+        loseBothTopics();
+        loseDisks();
+        String key = bucket.objects.descendingKeySet().stream()
+                .filter(name -> name.endsWith(".run"))
+                .findFirst()
+                .orElseThrow();
+        bucket.objects.put(key, new byte[bucket.objects.get(key).length]);
+        startWorkersAgain();
+        restoreTasks();
+        runFor(20_000);
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
+
+        runCommand(Set.of(), recovery -> recovery.haltUnloadableTasks(List.of(0)));
+        restoreTasks();
+        assertExactResults();
+    }
+
+    @Test
+    void deletedImportIsAPrintedLossAndItsReplayIsNotRepeated() {
+        runUntilResultsFollowTheLastSnapshot();
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal(
+                "merchant".getBytes(StandardCharsets.UTF_8), "EUR".getBytes(StandardCharsets.UTF_8), new Total(100, 1));
+        String topic = Payments.IMPORTS.resolveName(environment.getTopics().applicationId());
+        environment.cluster().append(new ProducerRecord<>(topic, 0, 0L, null, batch.toByteArray()));
+        runFor(5_000);
+        sendPayments(2);
+        loseBothTopics();
+        loseDisks();
+        getPartition(topic).deleteBefore(1);
+        startWorkersAgain();
+
+        restoreTasks(expectPlan(Loss.Kind.MISSING_IMPORTS).computeHash());
+        runFor(20_000);
+        assertThat(readLastHaltReason()).contains(ReplayExpectation.HALT_PHRASE);
+        restoreTasks(expectPlan(Loss.Kind.INCOMPLETE_STATE).computeHash());
+        sendPayments(1);
+        runFor(20_000);
+        assertThat(getPartition("totals").readCommitted(0)).hasSize(paymentCount);
+    }
+
+    private Plan expectPlan(Loss.Kind kind) {
+        Plan plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan();
+        assertThat(plan.losses()).extracting(Loss::kind).containsOnly(kind);
+        return plan;
+    }
+
+    @Test
+    void anotherApplicationCanLoseItsControlTopicDuringTheSearchForASuccessor() {
+        startWorkers(1, 0, 1, 5_000);
+        Topics other = Topics.createInternal("other");
+        Stream.concat(other.listAll().stream(), Stream.of(Payments.IMPORTS.resolveName("other")))
+                .forEach(this::recreateTopic);
+        Cluster process = new MigrationProcess(environment.cluster(), scheduler, isWrite -> false);
+        Cluster deleting = (Cluster) Proxy.newProxyInstance(
+                Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, (proxy, method, arguments) -> {
+                    Object result = method.invoke(process, arguments);
+                    if (method.getName().equals("listTopics")) {
+                        environment.cluster().deleteTopic(other.getControl().topic());
+                    }
+                    return result;
+                });
+        assertThat(Successors.describeReplacement(
+                        deleting, environment.getTopics().applicationId()))
+                .isEmpty();
     }
 
     @Test

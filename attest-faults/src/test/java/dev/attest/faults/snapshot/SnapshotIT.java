@@ -164,7 +164,7 @@ class SnapshotIT {
                 .toCompletableFuture()
                 .join();
         assertThat(runAttest("restore", bootstrapOption, "--from=" + STORE).requireExitCode(0))
-                .contains("write the state of task 0", "Every task is running");
+                .contains("commit the snapshot of task 0", "Every task is running");
     }
 
     private void checkCommands() {

@@ -113,6 +113,11 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
+    public List<StoreDefinition> listStores() {
+        return state.getStores().stream().map(TaskState.Store::definition).toList();
+    }
+
+    @Override
     public boolean isComplete() {
         return state.isComplete();
     }
