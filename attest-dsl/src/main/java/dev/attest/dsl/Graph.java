@@ -17,9 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one {@link StreamsBuilder}, and their translation to the processor API. */
@@ -172,6 +174,9 @@ final class Graph {
                 builder.addStore(set);
             }
         }
+        callers.stream()
+                .filter(caller -> caller.step().isOmitted())
+                .forEach(caller -> outputs.remove(identifyTopic(Objects.requireNonNull(caller.input()))));
         outputs.values().forEach(output -> builder.addOutput(output.topic(), output.partitioning()));
         for (Caller caller : sorted) {
             caller.declaration().accept(builder);
@@ -183,13 +188,17 @@ final class Graph {
     }
 
     private List<Caller> sortCallers() {
-        return callers.stream().sorted(Comparator.comparing(Caller::kind)).toList();
+        return streamCallers().sorted(Comparator.comparing(Caller::kind)).toList();
+    }
+
+    private Stream<Caller> streamCallers() {
+        return callers.stream().filter(caller -> !caller.step().isOmitted());
     }
 
     /** Returns each caller, and below it the steps that run in its calls. */
     String describe() {
         StringBuilder text = new StringBuilder();
-        callers.forEach(caller -> describeStep(caller.step(), 0, text));
+        streamCallers().forEach(caller -> describeStep(caller.step(), 0, text));
         return text.toString();
     }
 

@@ -33,25 +33,34 @@ public final class KStream<K, V> {
     private final Shape<K, V> shape;
     private final @Nullable Topic<K, V> lateTopic;
 
+    /** Not null for the result of {@link #keyBy}. */
+    private final @Nullable KStream<K, V> unstaged;
+
     KStream(Graph graph, Step<K, V> step, Shape<K, V> shape) {
-        this(graph, step, shape, null);
+        this(graph, step, shape, null, null);
     }
 
-    private KStream(Graph graph, Step<K, V> step, Shape<K, V> shape, @Nullable Topic<K, V> lateTopic) {
+    private KStream(
+            Graph graph,
+            Step<K, V> step,
+            Shape<K, V> shape,
+            @Nullable Topic<K, V> lateTopic,
+            @Nullable KStream<K, V> unstaged) {
         this.graph = graph;
         this.step = step;
         this.shape = shape;
         this.lateTopic = lateTopic;
+        this.unstaged = unstaged;
     }
 
     /** Gives the Serde of the keys, which a step that can change them has dropped. */
     public KStream<K, V> withKeySerde(Serde<K> serde) {
-        return new KStream<>(graph, step, shape.withKeySerde(serde), lateTopic);
+        return new KStream<>(graph, step, shape.withKeySerde(serde), lateTopic, unstaged);
     }
 
     /** Gives the Serde of the values, which a step that can change them has dropped. */
     public KStream<K, V> withValueSerde(Serde<V> serde) {
-        return new KStream<>(graph, step, shape.withValueSerde(serde), lateTopic);
+        return new KStream<>(graph, step, shape.withValueSerde(serde), lateTopic, unstaged);
     }
 
     /** Keeps the records for which {@code predicate} is true. */
@@ -109,16 +118,20 @@ public final class KStream<K, V> {
     public <K2> KStream<K2, V> selectKey(BiFunction<? super K, ? super V, ? extends K2> selector) {
         return addStateless(
                 "selectKey",
-                shape.<K2>withKeySerde(null).withPartitioned(false),
+                shape.<K2>withNewKeys(),
                 next -> (key, value, timestampMs, headers) ->
                         next.accept(selector.apply(key, value), value, timestampMs, headers));
     }
 
-    /** Replaces each key, and {@linkplain #repartition repartitions} the stream. */
+    /**
+     * Replaces each key, and {@linkplain #repartition repartitions} the stream. Tumbling windows that follow directly can send
+     * partial aggregates instead; see {@link TimeWindowedStream}.
+     */
     public <K2> KStream<K2, V> keyBy(String name, Function<? super V, ? extends K2> selector, Serde<K2> keySerde) {
-        return this.<K2>selectKey((key, value) -> selector.apply(value))
-                .withKeySerde(keySerde)
-                .addStage(graph.createLabel("keyBy", name), name);
+        KStream<K2, V> keyed =
+                this.<K2>selectKey((key, value) -> selector.apply(value)).withKeySerde(keySerde);
+        KStream<K2, V> staged = keyed.addStage(graph.createLabel("keyBy", name), name);
+        return new KStream<>(graph, staged.step, staged.shape, null, keyed);
     }
 
     /** Moves each record to the task of its key, through the managed topic {@code name}. A null key stays in its task. */
@@ -152,7 +165,7 @@ public final class KStream<K, V> {
 
     /** Writes each record, with its timestamp and headers, to the partition that {@code partitioning} selects. */
     public void to(Topic<K, V> topic, Partitioning partitioning) {
-        addOutput("to(" + topic.name() + ")", topic, partitioning);
+        var unused = addOutput("to(" + topic.name() + ")", topic, partitioning);
     }
 
     /**
@@ -196,12 +209,7 @@ public final class KStream<K, V> {
     /** Aggregates the values of each key, starting with the result of {@code initializer}. A result of null deletes the key. */
     public <A> KTable<K, A> aggregate(
             String name, Supplier<A> initializer, Aggregator<? super K, ? super V, A> aggregator, Serde<A> serde) {
-        return addTable(
-                "aggregate",
-                name,
-                serde,
-                (key, value, previous) ->
-                        aggregator.addValue(key, value, previous == null ? initializer.get() : previous));
+        return addTable("aggregate", name, serde, Update.startWith(initializer, aggregator));
     }
 
     /** Keeps the latest value of each key. A null value deletes the key. */
@@ -244,7 +252,7 @@ public final class KStream<K, V> {
 
     /** Makes the windows or the stream-stream join that are applied to the result write its late records to {@code topic}. */
     public KStream<K, V> sideOutputLateData(Topic<K, V> topic) {
-        return new KStream<>(graph, step, shape, topic);
+        return new KStream<>(graph, step, shape, topic, unstaged);
     }
 
     /** Joins each record with its key's row as of the record's time, and drops it if there is none. */
@@ -308,7 +316,7 @@ public final class KStream<K, V> {
     /** Declares where {@code user} writes the late records of this stream. */
     LateOutput<K, V> addLateOutput(Step<?, ?> user) {
         if (lateTopic != null) {
-            graph.addOutput(user.getLabel(), lateTopic, Partitioning.KEY_HASH);
+            graph.addOutput(user.getLabel(), lateTopic, Partitioning.SAME_AS_INPUT);
             user.addBranch(new Step<K, V>("late(" + lateTopic.name() + ")")
                     .addResources(lateTopic)
                     .markTerminal());
@@ -324,11 +332,25 @@ public final class KStream<K, V> {
 
     /** Returns this stream with each key in one task, for the stateful step {@code name}. */
     KStream<K, V> requirePartitioned(String label, String name) {
-        if (shape.isPartitioned()) {
-            return this;
+        return shape.has(Shape.Trait.PARTITIONED) ? this : addStage(label, name + "-repartition");
+    }
+
+    /**
+     * Returns these records before the stage that {@link #keyBy} has added or a stateful step would add, or null if there is none or
+     * they cannot be aggregated there. That stage is then omitted unless another step reads it.
+     */
+    @Nullable
+    KStream<K, V> bypassStage() {
+        KStream<K, V> source = unstaged != null ? unstaged : this;
+        if ((unstaged == null && shape.has(Shape.Trait.PARTITIONED))
+                || !source.shape.has(Shape.Trait.TIMED)
+                || !source.shape.has(Shape.Trait.ONE_OPERATOR)) {
+            return null;
         }
-        KStream<K, V> staged = addStage(label, name + "-repartition");
-        return new KStream<>(graph, staged.step, staged.shape, lateTopic);
+        if (unstaged != null) {
+            step.omitIf(() -> step.listSuccessors().isEmpty());
+        }
+        return new KStream<>(graph, source.step, shape.withTraits(source.shape.traits()), lateTopic, null);
     }
 
     /** {@code factory} receives the sink of the new step's successors. */
@@ -358,15 +380,17 @@ public final class KStream<K, V> {
         });
     }
 
-    private void addOutput(String label, Topic<K, V> topic, Partitioning partitioning) {
+    private Step<K, V> addOutput(String label, Topic<K, V> topic, Partitioning partitioning) {
         graph.addOutput(label, topic, partitioning);
-        addStep(new Step<K, V>(label).addResources(topic).markTerminal(), shape, (task, next) -> {
+        Step<K, V> writer = new Step<K, V>(label).addResources(topic).markTerminal();
+        addStep(writer, shape, (task, next) -> {
             Output<K, V> output = task.getOutput(topic);
             return output::emit;
         });
+        return writer;
     }
 
-    private KStream<K, V> addStage(String label, String topicName) {
+    KStream<K, V> addStage(String label, String topicName) {
         Serde<K> keySerde = shape.requireKeySerde(label);
         Serde<V> valueSerde = shape.requireValueSerde(label);
         Topic<K, V> topic = Graph.define(label, () -> Topic.managed(topicName, keySerde, valueSerde));
@@ -376,8 +400,10 @@ public final class KStream<K, V> {
                 reader,
                 topic,
                 builder -> builder.addInput(topic, task -> Inputs.createProcessor(reader.openSuccessors(task))));
-        new KStream<>(graph, step, shape).addOutput("to " + reader.getLabel(), topic, Partitioning.KEY_HASH);
-        return new KStream<>(graph, reader, shape.withPartitioned(true), lateTopic);
+        new KStream<>(graph, step, shape)
+                .addOutput("to " + reader.getLabel(), topic, Partitioning.KEY_HASH)
+                .omitIf(reader::isOmitted);
+        return new KStream<>(graph, reader, shape.withTraits(Shape.ALL_TRAITS), lateTopic, null);
     }
 
     private <A> KTable<K, A> addTable(String operation, String name, Serde<A> serde, Update<K, V, A> update) {

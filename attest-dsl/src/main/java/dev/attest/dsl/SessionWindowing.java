@@ -18,7 +18,8 @@ import java.util.Objects;
  */
 record SessionWindowing(SessionWindows windows) implements Windowing {
     @Override
-    public <K, V, A> WindowResults<K, A> addSteps(WindowAggregation<K, V, A> aggregation) {
+    public <K, V, A> WindowResults<K, A> addSteps(WindowAggregation<K, V, A> definition) {
+        WindowAggregation<K, V, A> aggregation = definition.requirePartitioned();
         Steps<K, V, A> steps = new Steps<>(aggregation, windows);
         aggregation.addReceivingStep(steps::openSink, steps.sessionSpec, steps.timerSpec);
         return aggregation.addHandler(
@@ -97,7 +98,7 @@ record SessionWindowing(SessionWindows windows) implements Windowing {
                 lastMs = Math.max(lastMs, session.lastMs());
                 merged = merged == null
                         ? session.aggregate()
-                        : aggregation.merger().apply(merged, session.aggregate());
+                        : aggregation.requireMerger().apply(merged, session.aggregate());
             }
             if (getCloseMs(lastMs) <= timeMs && merged == null) {
                 return false;

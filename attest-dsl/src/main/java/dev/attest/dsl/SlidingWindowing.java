@@ -15,7 +15,8 @@ import java.util.Map;
  */
 record SlidingWindowing(SlidingWindows windows) implements Windowing {
     @Override
-    public <K, V, A> WindowResults<K, A> addSteps(WindowAggregation<K, V, A> aggregation) {
+    public <K, V, A> WindowResults<K, A> addSteps(WindowAggregation<K, V, A> definition) {
+        WindowAggregation<K, V, A> aggregation = definition.requirePartitioned();
         Steps<K, V, A> steps = new Steps<>(aggregation, windows);
         aggregation.addReceivingStep(steps::openSink, steps.partSpec, steps.timerSpec);
         return aggregation.addHandler(
@@ -90,7 +91,7 @@ record SlidingWindowing(SlidingWindows windows) implements Windowing {
                 }
                 parts.scan(TimedKey.createBound(key, window.startMs()), TimedKey.createBound(key, window.endMs()))
                         .map(Map.Entry::getValue)
-                        .reduce(aggregation.merger())
+                        .reduce(aggregation.requireMerger())
                         .ifPresent(aggregate -> receiver.acceptResult(key, window, aggregate));
             };
         }

@@ -4,6 +4,7 @@ import dev.attest.api.Resource;
 import dev.attest.api.TaskContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.header.Headers;
@@ -21,6 +22,8 @@ final class Step<K, V> {
     private final List<Successor<K, V>> successors = new ArrayList<>();
     private final List<Step<?, ?>> branches = new ArrayList<>();
     private boolean needsSuccessor = true;
+
+    private BooleanSupplier isOmitted = () -> false;
 
     Step(String label) {
         this.label = label;
@@ -46,6 +49,15 @@ final class Step<K, V> {
         return this;
     }
 
+    /** Leaves the step out of the graph if {@code condition} holds when that is built. */
+    void omitIf(BooleanSupplier condition) {
+        isOmitted = condition;
+    }
+
+    boolean isOmitted() {
+        return isOmitted.getAsBoolean();
+    }
+
     /** Declares that the step passes its records to the successors of {@code result}, which other steps share. */
     Step<K, V> addBranch(Step<?, ?> result) {
         branches.add(result);
@@ -58,6 +70,7 @@ final class Step<K, V> {
 
     List<Step<?, ?>> listSuccessors() {
         return Stream.concat(branches.stream(), successors.stream().<Step<?, ?>>map(Successor::step))
+                .filter(step -> !step.isOmitted())
                 .toList();
     }
 
@@ -69,7 +82,9 @@ final class Step<K, V> {
     Sink<K, V> openSuccessors(TaskContext task) {
         Sink<K, V> all = null;
         for (Successor<K, V> successor : successors) {
-            all = chainSinks(all, successor.factory().apply(task));
+            if (!successor.step().isOmitted()) {
+                all = chainSinks(all, successor.factory().apply(task));
+            }
         }
         return all == null ? Step::discardRecord : all;
     }

@@ -63,7 +63,7 @@ final class StreamJoin<K, V, W, R> {
     }
 
     KStream<K, R> getResults() {
-        return new KStream<>(graph, results, new Shape<>(keySerde, null, true, delayMs));
+        return new KStream<>(graph, results, new Shape<>(keySerde, null, Shape.ALL_TRAITS, delayMs));
     }
 
     private <T> Input<K, T> createInput(

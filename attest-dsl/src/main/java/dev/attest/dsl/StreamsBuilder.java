@@ -40,7 +40,7 @@ public final class StreamsBuilder {
                         topic,
                         InputMode.UNTIMED,
                         task -> Inputs.createProcessor(step.openSuccessors(task), extractor)));
-        return new KStream<>(graph, step, Shape.of(topic).withPartitioned(false));
+        return new KStream<>(graph, step, Shape.of(topic).without(Shape.Trait.PARTITIONED).without(Shape.Trait.TIMED));
     }
 
     /** Keeps the latest value of each key of {@code topic}, which may be compacted, in a store that has the topic's name. */

@@ -4,7 +4,11 @@ import dev.attest.api.Topic;
 import java.util.function.Supplier;
 import org.apache.kafka.common.serialization.Serde;
 
-/** A stream in tumbling or hopping windows, whose aggregates need no merger. */
+/**
+ * A stream in tumbling or hopping windows, whose aggregates need no merger. If tumbling windows have one, or count or reduce, and
+ * their input would pass a stage other than that of {@link KStream#repartition}, each task first aggregates its own records. It
+ * then sends one partial aggregate for each key and window.
+ */
 public final class TimeWindowedStream<K, V> extends WindowedStream<K, V> {
     private final TimeWindows windows;
 
@@ -21,13 +25,6 @@ public final class TimeWindowedStream<K, V> extends WindowedStream<K, V> {
     /** Aggregates the values of each window, in the order of their calls. */
     public <A> WindowResults<K, A> aggregate(
             String name, Supplier<A> initializer, Aggregator<? super K, ? super V, A> aggregator, Serde<A> serde) {
-        return aggregate(
-                name,
-                initializer,
-                aggregator,
-                (first, second) -> {
-                    throw new IllegalStateException("the windows of step " + name + " have no parts to merge");
-                },
-                serde);
+        return addAggregation("aggregate", name, Update.startWith(initializer, aggregator), null, serde);
     }
 }

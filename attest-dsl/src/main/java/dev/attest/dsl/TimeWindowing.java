@@ -3,13 +3,34 @@ package dev.attest.dsl;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowStore;
 import java.time.Duration;
+import java.util.function.BinaryOperator;
 
 /** Tumbling and hopping windows, as a {@link WindowStore}. */
 record TimeWindowing(TimeWindows windows) implements Windowing {
     @Override
-    @SuppressWarnings("NullAway") // The store passes the initial value, null, only to the updater.
     public <K, V, A> WindowResults<K, A> addSteps(WindowAggregation<K, V, A> aggregation) {
         long graceMs = aggregation.extendGraceMs(windows.grace());
+        BinaryOperator<A> merger = aggregation.merger();
+        // Hopping windows could send more partial aggregates than they have records.
+        KStream<K, V> unstaged = merger != null && windows.advance().equals(windows.size())
+                ? aggregation.input().bypassStage()
+                : null;
+        if (merger == null || unstaged == null) {
+            return addWindows(aggregation.requirePartitioned(), graceMs);
+        }
+
+        String name = aggregation.name();
+        String label = aggregation.label();
+        var combiner = new WindowAggregation<>(
+                unstaged, name + "-combiner", label, aggregation.update(), merger, aggregation.serde());
+        // A handler's record precedes the receiver's handlers of the same time, so the grace period need not grow.
+        KStream<K, A> partials = addWindows(combiner, graceMs).toStream().addStage(label, name + "-partials");
+        Update<K, A, A> merge = (key, partial, previous) -> previous == null ? partial : merger.apply(previous, partial);
+        return addWindows(new WindowAggregation<>(partials, name, label, merge, merger, aggregation.serde()), graceMs);
+    }
+
+    @SuppressWarnings("NullAway") // The store passes the initial value, null, only to the updater.
+    private <K, V, A> WindowResults<K, A> addWindows(WindowAggregation<K, V, A> aggregation, long graceMs) {
         WindowSpec<K, A> store = aggregation
                 .getGraph()
                 .addStore(

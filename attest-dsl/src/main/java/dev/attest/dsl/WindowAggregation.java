@@ -4,26 +4,37 @@ import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Resource;
 import dev.attest.api.TaskContext;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.apache.kafka.common.serialization.Serde;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregate over windows, and the two steps that every kind of windows has: one that receives the records, and a handler.
  *
- * @param input is partitioned
+ * @param merger null only for tumbling and hopping windows
  */
 record WindowAggregation<K, V, A>(
         KStream<K, V> input,
         String name,
         String label,
         Update<K, V, A> update,
-        BinaryOperator<A> merger,
+        @Nullable BinaryOperator<A> merger,
         Serde<A> serde) {
     Graph getGraph() {
         return input.getGraph();
+    }
+
+    /** Returns this aggregation behind a stage, if its input needs one. */
+    WindowAggregation<K, V, A> requirePartitioned() {
+        return new WindowAggregation<>(input.requirePartitioned(label, name), name, label, update, merger, serde);
+    }
+
+    BinaryOperator<A> requireMerger() {
+        return Objects.requireNonNull(merger, "only tumbling and hopping windows can have no merger");
     }
 
     Serde<K> getKeySerde() {

@@ -5,6 +5,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
+import org.jspecify.annotations.Nullable;
 
 /** A stream whose records are grouped by key and window. An aggregate of null makes its record bad. */
 public sealed class WindowedStream<K, V> permits TimeWindowedStream {
@@ -48,25 +49,18 @@ public sealed class WindowedStream<K, V> permits TimeWindowedStream {
             Aggregator<? super K, ? super V, A> aggregator,
             BinaryOperator<A> merger,
             Serde<A> serde) {
-        return addAggregation(
-                "aggregate",
-                name,
-                (key, value, previous) ->
-                        aggregator.addValue(key, value, previous == null ? initializer.get() : previous),
-                merger,
-                serde);
+        return addAggregation("aggregate", name, Update.startWith(initializer, aggregator), merger, serde);
     }
 
     final KStream<K, V> getStream() {
         return stream;
     }
 
-    private <A> WindowResults<K, A> addAggregation(
-            String operation, String name, Update<K, V, A> update, BinaryOperator<A> merger, Serde<A> serde) {
+    final <A> WindowResults<K, A> addAggregation(
+            String operation, String name, Update<K, V, A> update, @Nullable BinaryOperator<A> merger, Serde<A> serde) {
         String label = stream.getGraph().createLabel(operation, name);
         Update<K, V, A> checked = (key, value, previous) ->
                 Graph.requirePart(update.computeValue(key, value, previous), "aggregate", label);
-        return windowing.addSteps(
-                new WindowAggregation<>(stream.requirePartitioned(label, name), name, label, checked, merger, serde));
+        return windowing.addSteps(new WindowAggregation<>(stream, name, label, checked, merger, serde));
     }
 }

@@ -168,6 +168,41 @@ class KStreamTest {
     }
 
     @Test
+    void tumblingWindowsSendOnePartialAggregateForEachTaskKeyAndWindow() {
+        input.keyBy("by-value", value -> value, Serdes.String())
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(100), ZERO))
+                .count("totals")
+                .toStream((key, window, count) -> count.toString())
+                .to(OUTPUT);
+        TestDriver driver = new TestDriver(builder.build(), 4);
+
+        for (int index = 0; index <= 200; index++) {
+            driver.sendToPartition(INPUT, index % 4, "", "same", index);
+        }
+
+        assertThat(readLines(driver, OUTPUT)).containsExactly("same=100@99", "same=100@199");
+        assertThat(builder.describe()).contains("stage(totals-partials)").doesNotContain("stage(by-value)");
+    }
+
+    @Test
+    void stageOfKeyByRemainsForItsOtherSteps() {
+        KStream<String, String> keyed = input.keyBy("by-value", value -> value, Serdes.String());
+        keyed.windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(100), ZERO))
+                .reduce("windows", String::concat)
+                .toStream()
+                .to(OUTPUT);
+        keyed.reduce("totals", String::concat).toStream().to(OTHER);
+        TestDriver driver = new TestDriver(builder.build(), 2);
+
+        driver.sendToPartition(INPUT, 0, "", "a", 1);
+        driver.sendToPartition(INPUT, 1, "", "a", 2);
+        driver.sendToPartition(INPUT, 1, "", "a", 100);
+
+        assertThat(readLines(driver, OUTPUT)).containsExactly("a=aa@99");
+        assertThat(readLines(driver, OTHER)).containsExactly("a=a@1", "a=aa@2", "a=aaa@100");
+    }
+
+    @Test
     void changedWindowsAreRefused() {
         TestDriver driver = new TestDriver(defineSessions(10).build());
         driver.send(INPUT, "key", "", 1);
