@@ -16,6 +16,12 @@
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
+      <!-- For the distribution's users, and for the workers of "attest bench". -->
+      <artifactId>attest-dsl</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.attest</groupId>
       <artifactId>attest-s3</artifactId>
       <scope>runtime</scope>
     </dependency>

@@ -139,6 +139,11 @@ public record Application(
             return factory instanceof Processors.TableFactory;
         }
 
+        /** See {@link Processors#forwardTable}. */
+        public boolean isForwardedTable() {
+            return factory instanceof Processors.ForwardingFactory;
+        }
+
         /** Returns the store of {@link Processors#materialize}, or null for any other processor. */
         public @Nullable KeyValueSpec<K, V> findMaterializedStore() {
             return factory instanceof Processors.MaterializingFactory<K, V> materializing

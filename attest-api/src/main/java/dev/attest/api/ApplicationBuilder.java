@@ -329,7 +329,20 @@ public final class ApplicationBuilder {
                         requiresDeterminism),
                 Collections.unmodifiableSortedMap(new TreeMap<>(settings)));
         checkOrder(application);
+        inputs.forEach(input -> checkPartitionCount(input, application));
         return application;
+    }
+
+    private void checkPartitionCount(Application.InputBinding<?, ?> input, Application application) {
+        if (input.topic().hasAnyPartitionCount()
+                && (application.isStage(input)
+                        || input.findMaterializedStore() != null
+                        || input.mode() == InputMode.PRIORITY
+                        || input.mode() == InputMode.HELD
+                        || partitionCheck != null)) {
+            throw new IllegalArgumentException("input " + input.topic().name() + " has any partition count, so its keys can be in"
+                    + " any task. It cannot be a stage, materialized, PRIORITY or HELD, or have checkPartitioning()");
+        }
     }
 
     private void checkOrder(Application application) {

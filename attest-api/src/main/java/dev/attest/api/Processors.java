@@ -63,7 +63,23 @@ public final class Processors {
         return (TableFactory<K, V>) factory::apply;
     }
 
+    /**
+     * Writes each record of a {@linkplain #declareTable table} unchanged to {@code stage}, which can {@link #materialize} it in other
+     * tasks. Those cannot tell which rows compaction has removed unread, so any such gap after the first load halts this task.
+     */
+    public static <K, V> Function<TaskContext, Processor<K, V>> forwardTable(Topic<K, V> stage) {
+        return new ForwardingFactory<>(stage);
+    }
+
     interface TableFactory<K, V> extends Function<TaskContext, Processor<K, V>> {}
+
+    record ForwardingFactory<K, V>(Topic<K, V> stage) implements TableFactory<K, V> {
+        @Override
+        public Processor<K, V> apply(TaskContext task) {
+            Output<K, V> output = task.getOutput(stage);
+            return record -> output.emit(record.requireKey(), record.getValue());
+        }
+    }
 
     record MaterializingFactory<K, V>(KeyValueSpec<K, V> table) implements TableFactory<K, V> {
         @Override

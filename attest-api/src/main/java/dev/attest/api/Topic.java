@@ -7,10 +7,20 @@ import org.apache.kafka.common.serialization.Serde;
  * already configured.
  *
  * @param isManaged whether the application creates the topic itself, as {@code <application-id>-<name>}
+ * @param hasAnyPartitionCount see {@link #withAnyPartitionCount}
  */
-public record Topic<K, V>(String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged) implements Resource {
+public record Topic<K, V>(String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged, boolean hasAnyPartitionCount)
+        implements Resource {
     public Topic {
         Arguments.checkName("topic", name);
+        if (isManaged && hasAnyPartitionCount) {
+            throw new IllegalArgumentException("managed topic " + name + " has one partition for each task");
+        }
+    }
+
+    /** Defines a topic that is partitioned like the other inputs. */
+    public Topic(String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged) {
+        this(name, keySerde, valueSerde, isManaged, false);
     }
 
     /** Refers to a topic that exists before the application starts. */
@@ -21,6 +31,14 @@ public record Topic<K, V>(String name, Serde<K> keySerde, Serde<V> valueSerde, b
     /** Defines an input topic that the application creates, with one partition per task, and trims once processed. */
     public static <K, V> Topic<K, V> managed(String name, Serde<K> keySerde, Serde<V> valueSerde) {
         return new Topic<>(name, keySerde, valueSerde, true);
+    }
+
+    /**
+     * Returns this topic as an input that need not be partitioned like the others. Task {@code p % taskCount} reads its partition
+     * {@code p}, so its records need a repartition stage before they meet state by key. It needs feature level 4.
+     */
+    public Topic<K, V> withAnyPartitionCount() {
+        return new Topic<>(name, keySerde, valueSerde, isManaged, true);
     }
 
     /** Returns the topic's name in Kafka. */

@@ -258,13 +258,31 @@ public final class KStream<K, V> {
     /** Joins each record with its key's row as of the record's time, and drops it if there is none. */
     public <T, R> KStream<K, R> join(
             String name, KTable<K, T> table, BiFunction<? super V, ? super T, ? extends R> joiner) {
-        return addLookup("join", name, table, joiner, /* keepsUnmatched= */ false);
+        return addKeyLookup("join", name, table, joiner, /* keepsUnmatched= */ false);
     }
 
     /** Like {@link #join(String, KTable, BiFunction)}, but passes null for a missing row. */
     public <T, R> KStream<K, R> leftJoin(
             String name, KTable<K, T> table, BiFunction<? super V, ? super @Nullable T, ? extends R> joiner) {
-        return addLookup("leftJoin", name, table, joiner, /* keepsUnmatched= */ true);
+        return addKeyLookup("leftJoin", name, table, joiner, /* keepsUnmatched= */ true);
+    }
+
+    /** Joins each record with the row of the key that {@code selector} gives, as of the record's time, and drops it if there is none. */
+    public <G, T, R> KStream<K, R> join(
+            String name,
+            GlobalKTable<G, T> table,
+            BiFunction<? super K, ? super V, ? extends @Nullable G> selector,
+            BiFunction<? super V, ? super T, ? extends R> joiner) {
+        return addGlobalLookup("join", name, table, selector, joiner, /* keepsUnmatched= */ false);
+    }
+
+    /** Like the inner join with a global table, but passes null for a missing row. */
+    public <G, T, R> KStream<K, R> leftJoin(
+            String name,
+            GlobalKTable<G, T> table,
+            BiFunction<? super K, ? super V, ? extends @Nullable G> selector,
+            BiFunction<? super V, ? super @Nullable T, ? extends R> joiner) {
+        return addGlobalLookup("leftJoin", name, table, selector, joiner, /* keepsUnmatched= */ true);
     }
 
     /**
@@ -422,25 +440,46 @@ public final class KStream<K, V> {
         return new KTable<>(updates, store);
     }
 
-    @SuppressWarnings("NullAway") // Only the joiner of a left join receives null.
-    private <T, R> KStream<K, R> addLookup(
+    private <T, R> KStream<K, R> addKeyLookup(
             String operation,
             String name,
             KTable<K, T> table,
             BiFunction<? super V, ? super T, ? extends R> joiner,
             boolean keepsUnmatched) {
         String label = graph.createLabel(operation, name);
+        KStream<K, V> input = shape.keySerde() == null ? withKeySerde(table.getStore().keySerde()) : this;
+        return input.requirePartitioned(label, name)
+                .addLookup(label, table, (key, value) -> Graph.requirePart(key, "key", label), joiner, keepsUnmatched);
+    }
+
+    private <G, T, R> KStream<K, R> addGlobalLookup(
+            String operation,
+            String name,
+            GlobalKTable<G, T> table,
+            BiFunction<? super K, ? super V, ? extends @Nullable G> selector,
+            BiFunction<? super V, ? super T, ? extends R> joiner,
+            boolean keepsUnmatched) {
+        String label = graph.createLabel(operation, name);
+        KStream<K, V> input = shape.has(Shape.Trait.TIMED) ? this : addStage(label, name + "-repartition");
+        return input.addLookup(label, table.getRows(), selector, joiner, keepsUnmatched);
+    }
+
+    /** A null result of {@code selector} has no row. */
+    @SuppressWarnings("NullAway") // Only the joiner of a left join receives null.
+    private <G, T, R> KStream<K, R> addLookup(
+            String label,
+            KTable<G, T> table,
+            BiFunction<? super K, ? super V, ? extends @Nullable G> selector,
+            BiFunction<? super V, ? super T, ? extends R> joiner,
+            boolean keepsUnmatched) {
         table.toStream().checkBuilder(graph, label);
         graph.requireOrder();
-        KStream<K, V> input = (shape.keySerde() == null
-                        ? withKeySerde(table.getStore().keySerde())
-                        : this)
-                .requirePartitioned(label, name);
         Step<K, R> added = new Step<K, R>(label).addResources(table.getStore());
-        return input.addStep(added, input.shape.<R>withValueSerde(null), (task, next) -> {
-            KeyValueStore<K, T> rows = task.getKeyValueStore(table.getStore());
+        return addStep(added, shape.<R>withValueSerde(null), (task, next) -> {
+            KeyValueStore<G, T> rows = task.getKeyValueStore(table.getStore());
             return (key, value, timestampMs, headers) -> {
-                T row = rows.get(Graph.requirePart(key, "key", label));
+                G rowKey = selector.apply(key, value);
+                T row = rowKey == null ? null : rows.get(rowKey);
                 if (row != null || keepsUnmatched) {
                     next.accept(key, joiner.apply(value, row), timestampMs, headers);
                 }

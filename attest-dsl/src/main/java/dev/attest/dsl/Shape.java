@@ -24,7 +24,8 @@ record Shape<K, V>(@Nullable Serde<K> keySerde, @Nullable Serde<V> valueSerde, S
     static final Set<Trait> ALL_TRAITS = Set.of(Trait.values());
 
     static <K, V> Shape<K, V> of(Topic<K, V> topic) {
-        return new Shape<>(topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0);
+        Shape<K, V> shape = new Shape<>(topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0);
+        return topic.hasAnyPartitionCount() ? shape.without(Trait.PARTITIONED) : shape;
     }
 
     boolean has(Trait trait) {

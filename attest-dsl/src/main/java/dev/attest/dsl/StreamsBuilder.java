@@ -5,6 +5,7 @@ import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
+import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 
@@ -15,7 +16,10 @@ import dev.attest.api.Topic;
 public final class StreamsBuilder {
     private final Graph graph = new Graph();
 
-    /** Reads {@code topic}, which is partitioned by its key. A record's time is its Kafka timestamp. */
+    /**
+     * Reads {@code topic}, which is partitioned by its key like the other inputs, or {@linkplain Topic#withAnyPartitionCount in any
+     * way}. A record's time is its Kafka timestamp.
+     */
     public <K, V> KStream<K, V> stream(Topic<K, V> topic) {
         Step<K, V> step = new Step<>("stream(" + topic.name() + ")");
         graph.addCaller(
@@ -46,8 +50,36 @@ public final class StreamsBuilder {
     /** Keeps the latest value of each key of {@code topic}, which may be compacted, in a store that has the topic's name. */
     public <K, V> KTable<K, V> table(Topic<K, V> topic) {
         String label = graph.createLabel("table", topic.name());
+        return topic.hasAnyPartitionCount()
+                ? addTable(label, topic.name(), addForwarder(label, topic, Partitioning.KEY_HASH))
+                : addTable(label, topic.name(), topic);
+    }
+
+    /**
+     * Keeps all rows of {@code topic}, which may be compacted and have any partition count, in every task. Each record is copied to
+     * each task through the stage {@code <topic>-repartition}, so the table must be small.
+     */
+    public <K, V> GlobalKTable<K, V> globalTable(Topic<K, V> topic) {
+        String label = graph.createLabel("globalTable", topic.name());
+        Topic<K, V> stage = addForwarder(label, topic.withAnyPartitionCount(), Partitioning.BROADCAST);
+        return new GlobalKTable<>(addTable(label, topic.name(), stage));
+    }
+
+    /** Returns a new stage that gets the rows of {@code topic}. */
+    private <K, V> Topic<K, V> addForwarder(String label, Topic<K, V> topic, Partitioning partitioning) {
+        Topic<K, V> stage = Graph.define(
+                label, () -> Topic.managed(topic.name() + "-repartition", topic.keySerde(), topic.valueSerde()));
+        graph.addOutput(label, stage, partitioning);
+        Step<K, V> step = new Step<K, V>("stream(" + topic.name() + ")")
+                .addBranch(new Step<K, V>("to " + label).addResources(stage).markTerminal());
+        graph.addCaller(
+                Graph.CallerKind.TABLE, step, topic, builder -> builder.addInput(topic, Processors.forwardTable(stage)));
+        return stage;
+    }
+
+    private <K, V> KTable<K, V> addTable(String label, String name, Topic<K, V> topic) {
         KeyValueSpec<K, V> store =
-                graph.addStore(label, () -> KeyValueSpec.of(topic.name(), topic.keySerde(), topic.valueSerde()));
+                graph.addStore(label, () -> KeyValueSpec.of(name, topic.keySerde(), topic.valueSerde()));
         Step<K, V> step = new Step<K, V>(label).addResources(store).markTerminal();
         graph.addCaller(
                 Graph.CallerKind.TABLE,

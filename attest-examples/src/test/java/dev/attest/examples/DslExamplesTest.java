@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DslExamplesTest {
@@ -55,6 +56,18 @@ class DslExamplesTest {
 
         assertThat(readLines(driver, UserSessions.SESSIONS))
                 .containsExactly("ada=2 clicks since 60000@1860000", "ada=1 clicks since 3720000@3720000");
+    }
+
+    @Test
+    void everyTaskConvertsAtTheRateOfTheSalesTime() {
+        TestDriver driver = new TestDriver(ExchangeRates.createApplication(), 4, Map.of("rates", 1));
+        for (int partition = 0; partition < 4; partition++) {
+            driver.sendToPartition(ExchangeRates.SALES, partition, "shop", "10 USD", 10L * partition + 5);
+            driver.send(ExchangeRates.RATES, "USD", "0." + (partition + 1), 10L * partition + 10);
+        }
+
+        assertThat(readLines(driver, ExchangeRates.EURO_SALES))
+                .containsExactlyInAnyOrder("shop=no rate for 10 USD@5", "shop=1.0 EUR@15", "shop=2.0 EUR@25", "shop=3.0 EUR@35");
     }
 
     private static List<String> readLines(TestDriver driver, Topic<?, ?> topic) {

@@ -36,10 +36,10 @@ public final class InputNames {
         return name.indexOf(SEPARATOR) >= 0;
     }
 
-    /** Returns the partitions below {@code partitionCount} that belong to {@code task}, and at least its own, in ascending order. */
+    /** Returns the partitions below {@code partitionCount} that belong to {@code task}, in ascending order. A count of 0 is unknown, and gives its own. */
     public static List<TopicPartition> listPartitions(String topic, int task, int taskCount, int partitionCount) {
         List<TopicPartition> partitions = new ArrayList<>(1);
-        for (int partition = task; partition == task || partition < partitionCount; partition += taskCount) {
+        for (int partition = task; partition < partitionCount || (partitionCount == 0 && partition == task); partition += taskCount) {
             partitions.add(new TopicPartition(topic, partition));
         }
         return partitions;

@@ -11,17 +11,25 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * The topics of one application.
  *
- * @param inputs the co-partitioned topics that tasks read, repartition topics included
+ * @param inputs the topics that tasks read, repartition topics included
  * @param outputs the topics that tasks write, repartition and dead-letter topics included
  * @param managed those inputs that the application creates itself, with one partition per task
  * @param uncompacted the inputs and outputs of which every record is needed, and not only each key's latest
+ * @param unkeyed those inputs that can have any partition count, because no state follows their partitioning
  */
 public record Topics(
         String applicationId,
         List<String> inputs,
         List<String> outputs,
         List<String> managed,
-        List<String> uncompacted) {
+        List<String> uncompacted,
+        List<String> unkeyed) {
+    /** Describes an application whose inputs are all co-partitioned. */
+    public Topics(
+            String applicationId, List<String> inputs, List<String> outputs, List<String> managed, List<String> uncompacted) {
+        this(applicationId, inputs, outputs, managed, uncompacted, List.of());
+    }
+
     /** Describes an application without tables. */
     public Topics(String applicationId, List<String> inputs, List<String> outputs, List<String> managed) {
         this(applicationId, inputs, outputs, managed, inputs);
@@ -40,6 +48,13 @@ public record Topics(
     public List<String> listSourceInputs() {
         return inputs.stream()
                 .filter(input -> !managed.contains(input) && !outputs.contains(input))
+                .toList();
+    }
+
+    /** Returns the inputs that the user creates, and whose partition counts must fit the task count. */
+    public List<String> listKeyedUserInputs() {
+        return inputs.stream()
+                .filter(input -> !managed.contains(input) && !unkeyed.contains(input))
                 .toList();
     }
 

@@ -333,6 +333,55 @@ class CompactedRowTest {
         assertThat(readResults()).hasSize(3).endsWith("3");
     }
 
+    /** Task 0 reads the only partition, and the recovery must not look for those of the other tasks. */
+    @Test
+    void gapInAForwardedTableHaltsUntilTheLossIsAccepted() {
+        deployment.cluster.createTopic(ROWS.name(), 1, 1 << 20);
+        Application application = createBuilder()
+                .addInput(ROWS.withAnyPartitionCount(), Processors.forwardTable(STAGE))
+                .addOutput(STAGE, Partitioning.BROADCAST)
+                .addInput(STAGE, Processors.materialize(TABLE))
+                .addInput(INPUT, CompactedRowTest::joinRows)
+                .build();
+        send(ROWS, EUR, "0");
+        send(ROWS, EUR, "1");
+        send(ROWS, USD, "1");
+        compactRows();
+        send(INPUT, EUR, "");
+        deployment.deploy(application, 0);
+        removeRowOfAWaitingRecord();
+
+        deployment.deploy(application, 0);
+
+        assertThat(readResults()).containsExactly("1");
+        assertThat(readHalt()).contains("rows-0", "--skip-results");
+        acceptGaps(SKIP_RESULTS);
+        deployment.cluster.append(new ProducerRecord<>("input", 3, timeMs + 1, EUR.getBytes(UTF_8), new byte[0]));
+        deployment.settle();
+        assertThat(readResults()).hasSize(2);
+        assertThat(deployment.readValues("output", 3)).containsExactly("3");
+    }
+
+    @Test
+    void inputWithAnyPartitionCountCanGrow() {
+        deployment.cluster.createTopic(ROWS.name(), 1, 1 << 20);
+        deployment.deploy(
+                createBuilder()
+                        .addInput(ROWS.withAnyPartitionCount(), Processors.forward(OUTPUT))
+                        .build(),
+                0,
+                1);
+
+        for (rowPartition = 1; rowPartition < 2 * Deployment.TASK_COUNT + 2; rowPartition++) {
+            deployment.cluster.addPartition(ROWS.name());
+            send(ROWS, EUR, Integer.toString(rowPartition));
+            deployment.settle();
+        }
+
+        assertThat(deployment.readValues("output", 0)).containsExactly("4", "8");
+        assertThat(deployment.readValues("output", 1)).containsExactly("1", "5", "9");
+    }
+
     static Stream<Arguments> listJobsAndSeeds() {
         return Stream.of(Job.values()).flatMap(job -> IntStream.range(0, 8).mapToObj(seed -> Arguments.of(job, seed)));
     }

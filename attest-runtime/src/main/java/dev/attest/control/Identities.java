@@ -8,6 +8,7 @@ import dev.attest.store.StoreDefinition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -59,14 +60,19 @@ public final class Identities {
         PinnedTopic tasks = actual.topics().get(changelog);
         SortedMap<String, PinnedTopic> topics = new TreeMap<>(actual.topics());
         topics.replaceAll((name, topic) -> {
-            if (tasks == null || !isSourceInput.test(name) || topic.partitionCount() % tasks.partitionCount() != 0) {
+            if (tasks == null || !isSourceInput.test(name)) {
                 return topic;
             }
-            return identities.stream()
+            Optional<PinnedTopic> lowest = identities.stream()
                     .flatMap(identity -> Stream.ofNullable(identity.topics().get(name)))
                     .filter(pinned -> pinned.id().equals(topic.id()))
-                    .min(Comparator.comparingInt(PinnedTopic::partitionCount))
-                    .orElse(new PinnedTopic(topic.id(), tasks.partitionCount()));
+                    .min(Comparator.comparingInt(PinnedTopic::partitionCount));
+            if (topic.partitionCount() % tasks.partitionCount() == 0) {
+                return lowest.orElse(new PinnedTopic(topic.id(), tasks.partitionCount()));
+            }
+            // Only an input that can have any count is pinned with one that is no multiple.
+            return lowest.filter(pinned -> pinned.partitionCount() % tasks.partitionCount() != 0)
+                    .orElse(topic);
         });
         return new Identity(actual.clusterId(), topics, actual.stores());
     }

@@ -294,6 +294,9 @@ public final class LogMonitor implements AutoCloseable {
         List<String> sourceInputs = program.getTopics().listSourceInputs();
         for (String input : program.getTopics().inputs()) {
             int count = countPartitions.apply(input);
+            if (program.getTopics().unkeyed().contains(input)) {
+                continue;
+            }
             if (count % taskCount != 0 && sourceInputs.contains(input)) {
                 return InputGrowth.findUnevenCount(input, count, taskCount);
             }
@@ -311,7 +314,8 @@ public final class LogMonitor implements AutoCloseable {
         for (String input : program.getTopics().listSourceInputs()) {
             LogDescription.Topic topic =
                     Objects.requireNonNull(getDescription().topics().get(input));
-            if (topic.getPartitionCount() == taskCount) {
+            if (topic.getPartitionCount() <= taskCount
+                    || (program.getTopics().unkeyed().contains(input) && !program.requiresDeterminism())) {
                 continue;
             }
             String prefix = InputGrowth.describeGrowth(input, topic.getPartitionCount(), taskCount);

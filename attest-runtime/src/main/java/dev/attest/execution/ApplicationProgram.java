@@ -60,7 +60,11 @@ public final class ApplicationProgram implements Program {
                 .distinct()
                 .toList();
         topics =
-                new Topics(applicationId, List.copyOf(inputs), outputs, List.copyOf(managed), List.copyOf(uncompacted));
+                new Topics(applicationId, List.copyOf(inputs), outputs, List.copyOf(managed), List.copyOf(uncompacted),
+                application.inputs().stream()
+                        .filter(input -> input.topic().hasAnyPartitionCount())
+                        .map(input -> input.topic().name())
+                        .toList());
         checkTopicNames(topics);
         stores = StoreLayout.listDefinitions(application);
     }
@@ -113,7 +117,7 @@ public final class ApplicationProgram implements Program {
     public FeatureLevel getMinFeatureLevel() {
         boolean hasStart =
                 application.inputs().stream().anyMatch(input -> input.start().kind() != StartPosition.Kind.OLDEST);
-        return application.hasOrderedStages() || !application.settings().isEmpty() || hasStart
+        return application.hasOrderedStages() || !topics.unkeyed().isEmpty() || !application.settings().isEmpty() || hasStart
                 ? FeatureLevel.LEVEL_4
                 : FeatureLevel.MINIMUM;
     }

@@ -28,6 +28,7 @@ final class Destination {
     private final TaskScope scope;
     private final int taskPartition;
     private final boolean isPartitionKept;
+    private final boolean isBroadcast;
     private final boolean isStage;
     private long brokerTimeMs;
 
@@ -36,6 +37,7 @@ final class Destination {
         this.topic = topic;
         partitionCount = scope.getOutputPartitionCounts().getCount(topic);
         this.scope = scope;
+        isBroadcast = partitioning == Partitioning.BROADCAST;
         isStage = scope.isInput(topic);
         taskPartition = context.partition() % partitionCount;
         isPartitionKept = partitioning == Partitioning.SAME_AS_INPUT && partitionCount == taskCount;
@@ -64,7 +66,15 @@ final class Destination {
         return completed;
     }
 
-    int selectPartition(byte @Nullable [] key) {
+    /** Returns how many partitions get each record. */
+    int getCopyCount() {
+        return isBroadcast ? partitionCount : 1;
+    }
+
+    int selectPartition(byte @Nullable [] key, int copyIndex) {
+        if (isBroadcast) {
+            return copyIndex;
+        }
         if (isPartitionKept || key == null) {
             return taskPartition;
         }

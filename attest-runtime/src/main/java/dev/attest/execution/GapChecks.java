@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.api.KeyValueSpec;
+import dev.attest.log.InputGaps;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
@@ -24,14 +25,20 @@ final class GapChecks implements AccessScope.StoreListener {
         this.scope = scope;
         this.isOrdered = isOrdered;
         for (InputRunner<?, ?> input : inputs) {
-            if (!input.getBinding().isTable()) {
+            if (!input.getBinding().isTable() || input.getQueue().isAbsent()) {
                 continue;
             }
             GapCheck check = new GapCheck(input, scope);
             KeyValueSpec<?, ?> store = input.getBinding().findMaterializedStore();
             checks.add(check);
             if (isOrdered && input.getChecks().isRepartitionStage()) {
-                check.getGaps().markOrderedStage();
+                // Compaction keeps a key's highest offset, which need not be its last call.
+                check.getGaps()
+                        .refuseGaps("It is an ordered stage, so one of them can be the last of its key in time order. "
+                                + TableFreshness.INCOMPLETE_ADVICE);
+            } else if (input.getBinding().isForwardedTable()) {
+                check.getGaps()
+                        .refuseGaps("A record of any task can need one of those rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
             } else if (store == null) {
                 customChecks.add(check);
                 scope.getAccess().setStoreListener(this);

@@ -18,16 +18,23 @@ final class InputPartitions {
     private final List<TopicPartition> partitions;
     private final boolean needsKnownPartitioner;
 
-    InputPartitions(String topic, int taskCount, ExecutionContext context) {
+    /** An input that {@code isUnkeyed} can have any count. The task's own partition is then listed even if it does not exist. */
+    InputPartitions(String topic, int taskCount, boolean isUnkeyed, ExecutionContext context) {
         this.topic = topic;
         this.taskCount = taskCount;
         LogQueries queries = context.queries();
+        int task = context.partition();
         // The previous owner can have seen partitions that this worker's metadata still lacks.
-        List<TopicPartition> committed = InputNames.listPartitions(topic, context.partition(), context.progress());
-        int committedCount = (committed.get(committed.size() - 1).partition() / taskCount + 1) * taskCount;
+        List<TopicPartition> committed = InputNames.listPartitions(topic, task, context.progress());
+        int lastPartition = committed.get(committed.size() - 1).partition();
+        int committedCount = (lastPartition / taskCount + 1) * taskCount;
+        if (isUnkeyed) {
+            committedCount = lastPartition > task || context.progress().positions().containsKey(topic) ? lastPartition + 1 : 0;
+        }
         partitionCount = Math.max(committedCount, queries.getInputPartitionCount(topic));
-        partitions = InputNames.listPartitions(topic, context.partition(), taskCount, partitionCount);
-        needsKnownPartitioner = partitionCount > taskCount && partitionCount > queries.getPinnedPartitionCount(topic);
+        partitions = InputNames.listPartitions(topic, task, taskCount, Math.max(task + 1, partitionCount));
+        needsKnownPartitioner =
+                !isUnkeyed && partitionCount > taskCount && partitionCount > queries.getPinnedPartitionCount(topic);
     }
 
     String getTopic() {

@@ -29,6 +29,10 @@ final class InputQueue implements Handover, AutoCloseable {
     private final ExecutionContext context;
     private final @Nullable TableFreshness freshness;
     private final boolean isMerged;
+
+    /** The topic has fewer partitions than there are tasks, and none for this one. The queue then stays empty. */
+    private final boolean isAbsent;
+
     private final long lookbackEndOffset;
     private final KeyPredictor predictor = new KeyPredictor(this);
     private Cursor cursor;
@@ -52,6 +56,7 @@ final class InputQueue implements Handover, AutoCloseable {
     InputQueue(
             TopicPartition partition,
             Application.InputBinding<?, ?> binding,
+            int partitionCount,
             boolean isMerged,
             ExecutionContext context) {
         this.partition = partition;
@@ -76,10 +81,13 @@ final class InputQueue implements Handover, AutoCloseable {
                                 AddedPartitions.startsAtZero(progress, name) ? 0 : LogReader.EARLIEST, NO_EPOCH));
         batchEnd = batchStart;
         markedOffset = batchStart.offset();
-        freshness = binding.isTable()
+        isAbsent = binding.topic().hasAnyPartitionCount()
+                && !progress.positions().containsKey(name)
+                && partition.partition() >= partitionCount;
+        freshness = binding.isTable() && !isAbsent
                 ? new TableFreshness(partition, context, binding.findMaterializedStore() != null)
                 : null;
-        cursor = handover.equals(HandoverState.HELD) ? new HeldCursor(() -> 0) : openCursor();
+        cursor = isAbsent || handover.equals(HandoverState.HELD) ? new HeldCursor(() -> 0) : openCursor();
     }
 
     /** Creates a queue for records that were taken from {@code fetched} earlier. See {@link #setRecords}. */
@@ -89,6 +97,7 @@ final class InputQueue implements Handover, AutoCloseable {
         context = fetched.context;
         freshness = null;
         isMerged = false;
+        isAbsent = false;
         lookbackEndOffset = 0;
         handover = HandoverState.NONE;
         batchStart = fetched.batchStart;
@@ -140,6 +149,10 @@ final class InputQueue implements Handover, AutoCloseable {
         return freshness != null
                 ? fetched
                 : new CoalescingCursor(SkippedInput.filterCursor(fetched, context.progress(), name));
+    }
+
+    boolean isAbsent() {
+        return isAbsent;
     }
 
     TableFreshness getFreshness() {
@@ -353,7 +366,7 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     Request<Long> requestEndOffset(byte @Nullable [] barrierValue) {
-        return context.queries().requestEndOffset(partition, barrierValue);
+        return isAbsent ? context.queries().createAnswer(0L) : context.queries().requestEndOffset(partition, barrierValue);
     }
 
     long getFirstTimestampMs() {

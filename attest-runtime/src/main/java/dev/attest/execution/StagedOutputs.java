@@ -71,6 +71,18 @@ final class StagedOutputs extends RecordTransaction.Participant {
             byte @Nullable [] value,
             long timestampMs,
             Headers headers) {
+        for (int copyIndex = 0; copyIndex < destination.getCopyCount(); copyIndex++) {
+            addCopy(destination, key, value, timestampMs, headers, copyIndex);
+        }
+    }
+
+    private void addCopy(
+            Destination destination,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            long timestampMs,
+            Headers headers,
+            int copyIndex) {
         Header[] headerArray = destination.completeHeaders(key, value, timestampMs, headers.toArray());
         long contentBytes = PackedRecords.computeContentBytes(key, value, headerArray);
         destination.checkRecord(key, contentBytes);
@@ -80,7 +92,7 @@ final class StagedOutputs extends RecordTransaction.Participant {
         }
         transaction.countWrite(contentBytes);
         records.addRecord(
-                destination.getTopic(), destination.selectPartition(key), timestampMs, key, value, headerArray);
+                destination.getTopic(), destination.selectPartition(key, copyIndex), timestampMs, key, value, headerArray);
     }
 
     long getStagedBytes() {

@@ -46,8 +46,9 @@ final class TableCursor implements Cursor {
             switchCursor();
         }
         Batch batch = heldBatch != null ? heldBatch : pollDelegate();
-        if (freshness.getGaps().isOrderedStage() && freshness.getGaps().hasRange()) {
-            throw createStageHalt();
+        String refusal = freshness.getGaps().findRefusal();
+        if (refusal != null && freshness.getGaps().hasRange()) {
+            throw createRefusal(refusal);
         }
         if (batch == null) {
             return null;
@@ -101,16 +102,16 @@ final class TableCursor implements Cursor {
                 switchCursor();
                 return delegate.poll();
             }
-            throw InputGaps.reportsGap(e, partition) && freshness.getGaps().isOrderedStage()
-                    ? createStageHalt()
+            String refusal = freshness.getGaps().findRefusal();
+            throw InputGaps.reportsGap(e, partition) && refusal != null
+                    ? createRefusal(refusal)
                     : TableFreshness.explainGap(e, partition, position.offset(), freshness.isMaterialized());
         }
     }
 
-    private PositionLostException createStageHalt() {
-        return new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + position.offset()
-                + ". It is an ordered stage, so one of them can be the last of its key in time order. "
-                + TableFreshness.INCOMPLETE_ADVICE + ". " + TableFreshness.LAG_ADVICE);
+    private PositionLostException createRefusal(String reason) {
+        return new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + position.offset() + ". "
+                + reason + ". " + TableFreshness.LAG_ADVICE);
     }
 
     @Override

@@ -44,7 +44,7 @@ final class TableGaps {
     private @Nullable List<FetchedRecords> lookahead;
 
     private boolean isLookaheadComplete;
-    private boolean isOrderedStage;
+    private @Nullable String refusal;
 
     /** {@code valuePrefix} binds an offset to the ID of {@code topic}. */
     TableGaps(String topic, String valuePrefix, InputProgress progress, boolean isAccepted) {
@@ -59,12 +59,13 @@ final class TableGaps {
         ignoredEndOffset = !ignored.isEmpty()
                 ? Long.parseLong(ignored.get(0))
                 : TableLoad.isFirstLoad(progress, topic) ? UNKNOWN : 0;
-        if (TableReload.isPending(progress, topic)) {
+        boolean isPending = TableReload.isPending(progress, topic);
+        if (isPending) {
             ignoredEndOffset = Math.max(ignoredEndOffset, InputGaps.getFirstRequiredOffset(progress, topic));
         }
         storeNodes.addAll(readFields(progress, STORES_SUFFIX));
         List<String> range = readFields(progress, RANGE_SUFFIX);
-        if (!range.isEmpty() && !isAccepted) {
+        if (!range.isEmpty() && !isAccepted && !isPending) {
             startOffset = Long.parseLong(range.get(0));
             endOffset = Long.parseLong(range.get(1));
             startTimeMs = Long.parseLong(range.get(2));
@@ -172,13 +173,14 @@ final class TableGaps {
         return storeNodes.isEmpty() || storeNodes.contains(node);
     }
 
-    /** Compaction keeps a key's highest offset, which in an ordered stage need not be its last call. So no gap is passed. */
-    void markOrderedStage() {
-        isOrderedStage = true;
+    /** Makes every gap halt the task. {@code reason} ends with the way on. */
+    void refuseGaps(String reason) {
+        refusal = reason;
     }
 
-    boolean isOrderedStage() {
-        return isOrderedStage;
+    @Nullable
+    String findRefusal() {
+        return refusal;
     }
 
     void saveAttributes(long position, Map<String, String> attributes) {

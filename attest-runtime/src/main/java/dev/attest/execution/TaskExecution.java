@@ -101,14 +101,15 @@ final class TaskExecution implements Execution {
         ResizeGate resizeGate = null;
         if (application.partitionCheck() == null
                 && scope.getTaskCount() > 1
-                && !binding.topic().isManaged()) {
+                && !binding.topic().isManaged()
+                && !binding.topic().hasAnyPartitionCount()) {
             resizeGate = new ResizeGate(partitions, scope.getTaskCount(), context);
             resizeGates.add(resizeGate);
         }
         InputRunner<?, ?> first = null;
         for (TopicPartition partition : partitions.listPartitions()) {
             var queue = new InputQueue(
-                    partition, binding, isMerged || partitions.listPartitions().size() > 1, context);
+                    partition, binding, partitions.getPartitionCount(), isMerged || partitions.listPartitions().size() > 1, context);
             queue.setPlannedReplay(new PlannedReplay(queue, application, definitions, context));
             scope.addHandover(queue);
             var checks = new InputChecks(

@@ -86,4 +86,7 @@ public interface LogQueries {
 
     /** Returns the partition count that an output had at its first use, or that an operator has accepted for an input. */
     int getPinnedPartitionCount(String topic);
+
+    /** Returns a request that has {@code result} without asking Kafka. */
+    <T> Request<T> createAnswer(T result);
 }

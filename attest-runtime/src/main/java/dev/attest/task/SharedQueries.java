@@ -177,6 +177,11 @@ public final class SharedQueries {
             }
 
             @Override
+            public <T> Request<T> createAnswer(T result) {
+                return startRequest(host, "use a known answer", () -> CompletableFuture.completedFuture(result));
+            }
+
+            @Override
             public Request<Boolean> revokePartitioner(int partition, Partitioner hash) {
                 return startRequest(
                         host,

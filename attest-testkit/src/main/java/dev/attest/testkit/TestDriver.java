@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an application on the production runtime and store, with Kafka, the disk and time simulated on the calling
- * thread. The same calls always give the same results. Every topic has the same partition count.
+ * thread. The same calls always give the same results.
  */
 public final class TestDriver {
     /** The application ID, which prefixes the names of managed topics. */
@@ -66,6 +66,11 @@ public final class TestDriver {
 
     /** Starts {@code application} with {@code partitionCount} tasks. */
     public TestDriver(Application application, int partitionCount) {
+        this(application, partitionCount, Map.of());
+    }
+
+    /** Gives the inputs in {@code inputCounts}, by name, another partition count than that of the tasks. */
+    public TestDriver(Application application, int partitionCount, Map<String, Integer> inputCounts) {
         if (partitionCount < 1) {
             throw new IllegalArgumentException("partitionCount is " + partitionCount + "; expected 1 or more");
         }
@@ -74,6 +79,15 @@ public final class TestDriver {
         quietPeriodMs = selectQuietPeriodMs(application);
         cluster.setBrokerClocks(broker -> wallClockMs);
         cluster.createTopics(program.getTopics(), partitionCount, MAX_RECORD_BYTES);
+        inputCounts.forEach((topic, count) -> {
+            boolean fits = program.getTopics().unkeyed().contains(topic)
+                    || (program.getTopics().listSourceInputs().contains(topic) && count % partitionCount == 0);
+            if (count < 1 || !fits) {
+                throw new IllegalArgumentException("inputCounts gives " + count + " partitions to " + topic
+                        + "; expected an input with a multiple of " + partitionCount + ", or withAnyPartitionCount()");
+            }
+            cluster.createTopic(topic, count, MAX_RECORD_BYTES);
+        });
         worker = startWorker();
     }
 

@@ -64,7 +64,8 @@ record LocalQueries(LogDescription description) implements LogQueries, Schedulin
     @Override
     public void wake() {}
 
-    private <T> Request<T> createAnswer(T value) {
+    @Override
+    public <T> Request<T> createAnswer(T value) {
         return new Request<>("answer a query", this, () -> CompletableFuture.completedFuture(value));
     }
 }

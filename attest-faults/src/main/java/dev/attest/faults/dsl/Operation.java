@@ -32,6 +32,8 @@ public record Operation(Kind kind, long firstMs, long secondMs, long graceMs) {
         TABLE_JOIN(Category.SEQUENTIAL),
         TABLE_LEFT_JOIN(Category.SEQUENTIAL),
         COUNT_TABLE_JOIN(Category.SEQUENTIAL),
+        GLOBAL_JOIN(Category.SEQUENTIAL),
+        GLOBAL_LEFT_JOIN(Category.SEQUENTIAL),
         TUMBLING(Category.WINDOWS),
         HOPPING(Category.WINDOWS),
         SLIDING(Category.WINDOWS),
@@ -51,7 +53,11 @@ public record Operation(Kind kind, long firstMs, long secondMs, long graceMs) {
         }
 
         public boolean readsRows() {
-            return this == TABLE_JOIN || this == TABLE_LEFT_JOIN || this == COUNT_TABLE_JOIN;
+            return this == TABLE_JOIN || this == TABLE_LEFT_JOIN || this == COUNT_TABLE_JOIN || isGlobalJoin();
+        }
+
+        public boolean isGlobalJoin() {
+            return this == GLOBAL_JOIN || this == GLOBAL_LEFT_JOIN;
         }
 
         public boolean readsRight() {

@@ -29,6 +29,7 @@ import org.apache.kafka.common.serialization.Serdes;
 /** Writes a {@link Pipeline} in the DSL. */
 public final class PipelineApplication {
     private static final String TIME_HEADER = "time";
+    private static final long EXTRACTOR_LEAD_MS = 600_000;
     private static final Topic<String, Long> LATE = createTopic(Pipeline.LATE);
 
     private final StreamsBuilder builder = new StreamsBuilder();
@@ -52,20 +53,20 @@ public final class PipelineApplication {
                 : application;
     }
 
-    /** The Kafka timestamp of a record for an extractor is that of the pipeline's end, which would close every window. */
+    /** The Kafka timestamp of a record for an extractor has the right order, but would close every window. */
     public static ProducerRecord<String, Long> createRecord(Pipeline pipeline, Event input) {
         boolean isExtracted = pipeline.extractsTimestamps() && input.topic().equals(Pipeline.LEFT);
         return new ProducerRecord<>(
                 input.topic(),
-                PipelineGenerator.selectPartition(input.key(), pipeline.taskCount()),
-                isExtracted ? pipeline.endTimeMs() : input.timestampMs(),
+                PipelineGenerator.selectPartition(input.key(), pipeline.getPartitionCount(input.topic())),
+                isExtracted ? input.callTimeMs() + EXTRACTOR_LEAD_MS : input.timestampMs(),
                 input.key(),
                 input.value(),
                 List.of(new RecordHeader(TIME_HEADER, Serdes.Long().serializer().serialize("", input.timestampMs()))));
     }
 
     private StreamsBuilder addSteps() {
-        Topic<String, Long> left = createTopic(Pipeline.LEFT);
+        Topic<String, Long> left = createInput(Pipeline.LEFT);
         KStream<String, Long> stream = pipeline.extractsTimestamps()
                 ? builder.stream(
                         left,
@@ -88,7 +89,7 @@ public final class PipelineApplication {
         Duration second = ofMillis(operation.secondMs());
         Duration grace = ofMillis(operation.graceMs());
         JoinWindows range = new JoinWindows(first, second, grace);
-        Topic<String, Long> rows = createTopic(Pipeline.ROWS);
+        Topic<String, Long> rows = createInput(Pipeline.ROWS);
         return switch (operation.kind()) {
             case FILTER -> stream.filter((key, value) -> Functions.isKept(value));
             case MAP_VALUES -> stream.mapValues(value -> value + 3);
@@ -115,6 +116,12 @@ public final class PipelineApplication {
             case TABLE_JOIN -> stream.join(name, builder.table(rows), Functions::combineValues);
             case TABLE_LEFT_JOIN -> stream.leftJoin(name, builder.table(rows), Functions::combineValues);
             case COUNT_TABLE_JOIN -> stream.join(name, builder.stream(rows).count("counts"), Functions::combineValues);
+            case GLOBAL_JOIN ->
+                stream.join(
+                        name, builder.globalTable(rows), (key, value) -> Functions.selectKey(value), Functions::combineValues);
+            case GLOBAL_LEFT_JOIN ->
+                stream.leftJoin(
+                        name, builder.globalTable(rows), (key, value) -> Functions.selectKey(value), Functions::combineValues);
             case TUMBLING -> sumWindows(stream.windowedBy(TimeWindows.ofSizeAndGrace(first, grace)), name);
             case HOPPING ->
                 sumWindows(
@@ -129,6 +136,10 @@ public final class PipelineApplication {
             case OUTER_JOIN ->
                 stream.sideOutputLateData(LATE).outerJoin(name, readRight(), Functions::combineValues, range);
         };
+    }
+
+    private Topic<String, Long> createInput(String name) {
+        return pipeline.inputCounts().containsKey(name) ? createTopic(name).withAnyPartitionCount() : createTopic(name);
     }
 
     private static KeyValue<String, Long> rekeyValue(long value) {

@@ -6,10 +6,11 @@ import dev.attest.api.Partitioner;
 import dev.attest.faults.dsl.Operation.Category;
 import dev.attest.faults.dsl.Operation.Kind;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Draws pipelines whose results depend on the input alone. */
@@ -31,6 +32,7 @@ public final class PipelineGenerator {
 
     private final boolean hasLateRecords;
     private final List<Operation> operations = new ArrayList<>();
+    private final Map<String, Integer> inputCounts = new TreeMap<>();
 
     /** The timestamps begin at {@code startMs}. */
     public PipelineGenerator(long seed, long startMs, boolean hasLateRecords) {
@@ -49,22 +51,29 @@ public final class PipelineGenerator {
     public Pipeline drawPipeline() {
         boolean extractsTimestamps = random.nextInt(4) == 0;
         int stageCount = 0;
-        boolean isPartitioned = !extractsTimestamps;
+        if (random.nextInt(4) == 0) {
+            inputCounts.put(Pipeline.LEFT, random.nextInt(1, 7));
+        }
+        boolean isPartitioned = !extractsTimestamps && inputCounts.isEmpty();
         boolean isSequence = true;
         for (int count = random.nextInt(1, 6); operations.size() < count; ) {
             Kind kind = KINDS.get(random.nextInt(KINDS.size()));
             boolean isStateful = kind.category != Category.STATELESS && kind.category != Category.REKEYING;
-            boolean addsStage = kind == Kind.KEY_BY || (isStateful && !isPartitioned);
+            boolean isUntimed = extractsTimestamps && stageCount == 0;
+            boolean addsStage = kind == Kind.KEY_BY || (kind.isGlobalJoin() ? isUntimed : isStateful && !isPartitioned);
             // A second stage orders records of equal time by their sending task, which the model does not know.
             boolean keepsSequence = isSequence && (!addsStage || stageCount == 0);
             boolean needsSequence =
                     kind.category == Category.SEQUENTIAL || (hasLateRecords && kind.canHaveLateRecords());
             // Only the emitted timestamps of an extractor count, and only at a stage.
-            boolean hidesTime = extractsTimestamps && stageCount == 0 && !addsStage && kind != Kind.MAP;
+            boolean hidesTime = isUntimed && !addsStage && kind != Kind.MAP;
             if ((needsSequence && !keepsSequence) || hidesTime || readsUsedTopic(kind)) {
                 continue;
             }
             operations.add(drawOperation(kind));
+            if (kind.readsRows() && random.nextBoolean()) {
+                inputCounts.put(Pipeline.ROWS, random.nextInt(1, 7));
+            }
             stageCount += addsStage ? 1 : 0;
             isPartitioned = addsStage || (isPartitioned && kind.category != Category.REKEYING);
             isSequence = keepsSequence && !kind.canHaveLateRecords() && kind != Kind.PROCESS;
@@ -105,30 +114,28 @@ public final class PipelineGenerator {
         List<Event> inputs = drawInputs(topics, taskCount);
         long endTimeMs = inputs.get(inputs.size() - 1).callTimeMs() + END_LEAD * unitMs;
         for (String topic : topics) {
-            for (int partition = 0; partition < taskCount; partition++) {
+            int partitionCount = inputCounts.getOrDefault(topic, taskCount);
+            for (int partition = 0; partition < partitionCount; partition++) {
                 // The windows of these records begin after endTimeMs, and 1 passes every filter.
                 long timeMs = endTimeMs + END_LEAD * unitMs;
-                inputs.add(new Event(topic, findEndKey(partition, taskCount), 1L, timeMs, timeMs));
+                inputs.add(new Event(topic, findEndKey(partition, partitionCount), 1L, timeMs, timeMs));
             }
         }
         return new Pipeline(
-                taskCount, extractsTimestamps, isRightRepartitioned, List.copyOf(operations), inputs, endTimeMs);
+                taskCount, inputCounts, extractsTimestamps, isRightRepartitioned, List.copyOf(operations), inputs, endTimeMs);
     }
 
     /** Each time belongs to one partition, which can have further records with that or an earlier timestamp. */
     private List<Event> drawInputs(List<String> topics, int taskCount) {
         List<Event> inputs = new ArrayList<>();
-        Map<Integer, List<String>> keysByPartition = new HashMap<>();
-        for (int index = 0; index < KEY_COUNT; index++) {
-            String key = Functions.selectKey(index);
-            keysByPartition
-                    .computeIfAbsent(selectPartition(key, taskCount), absent -> new ArrayList<>())
-                    .add(key);
-        }
         for (long time = 0; inputs.size() < INPUT_COUNT; time += random.nextInt(20) == 0 ? 40 : random.nextLong(1, 5)) {
             String topic = topics.get(random.nextInt(topics.size()));
-            List<String> keys = keysByPartition.getOrDefault(
-                    selectPartition(Functions.selectKey(random.nextInt(KEY_COUNT)), taskCount), List.of());
+            int partitionCount = inputCounts.getOrDefault(topic, taskCount);
+            int partition = selectPartition(Functions.selectKey(random.nextInt(KEY_COUNT)), partitionCount);
+            List<String> keys = LongStream.range(0, KEY_COUNT)
+                    .mapToObj(Functions::selectKey)
+                    .filter(key -> selectPartition(key, partitionCount) == partition)
+                    .toList();
             for (long lag = 0; ; lag = random.nextLong(1 + (hasLateRecords ? 60 : MAX_TIMELY_DISORDER))) {
                 Long value = topic.equals(Pipeline.ROWS) && random.nextInt(5) == 0 ? null : random.nextLong(1_000);
                 inputs.add(new Event(

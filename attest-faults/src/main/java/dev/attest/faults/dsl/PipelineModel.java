@@ -63,7 +63,7 @@ public final class PipelineModel {
             case REDUCE -> aggregate(events, (sum, value) -> sum == null ? value : Functions.combineValues(sum, value));
             case AGGREGATE -> aggregate(events, (sum, value) -> Functions.combineValues(sum == null ? 7 : sum, value));
             case PROCESS -> applyByKey(events, records -> findLastRecords(records, operation.firstMs()));
-            case TABLE_JOIN, TABLE_LEFT_JOIN, COUNT_TABLE_JOIN ->
+            case TABLE_JOIN, TABLE_LEFT_JOIN, COUNT_TABLE_JOIN, GLOBAL_JOIN, GLOBAL_LEFT_JOIN ->
                 stream.flatMap(event -> joinRow(event, operation.kind()));
             case TUMBLING -> applyByKey(events, records -> hop(records, operation, operation.firstMs()));
             case HOPPING -> applyByKey(events, records -> hop(records, operation, operation.secondMs()));
@@ -121,8 +121,9 @@ public final class PipelineModel {
     }
 
     private Stream<Event> joinRow(Event event, Kind kind) {
+        String key = kind.isGlobalJoin() ? Functions.selectKey(event.requireValue()) : event.key();
         List<Event> rows = selectInputs(Pipeline.ROWS).stream()
-                .filter(row -> row.key().equals(event.key()) && row.callTimeMs() < event.callTimeMs())
+                .filter(row -> row.key().equals(key) && row.callTimeMs() < event.callTimeMs())
                 .toList();
         Long row = null;
         if (!rows.isEmpty()) {
@@ -130,7 +131,7 @@ public final class PipelineModel {
                     ? Long.valueOf(rows.size())
                     : rows.get(rows.size() - 1).value();
         }
-        return row == null && kind != Kind.TABLE_LEFT_JOIN
+        return row == null && kind != Kind.TABLE_LEFT_JOIN && kind != Kind.GLOBAL_LEFT_JOIN
                 ? Stream.empty()
                 : Stream.of(event.withValue(Functions.combineValues(event.value(), row)));
     }

@@ -43,6 +43,10 @@ final class PipelineSimulation {
     /** Returns what was reached, or throws {@link AssertionError} with the violated property. */
     Coverage run() {
         Environment environment = simulation.getEnvironment();
+        pipeline.inputCounts()
+                .forEach((topic, count) -> environment
+                        .cluster()
+                        .createTopic(topic, count, environment.scenario().maxRecordBytes()));
         environment.recorder().note("runs", environment.scenario().toString());
         for (int index = 0; index < pipeline.inputs().size(); index++) {
             var record =
@@ -55,7 +59,8 @@ final class PipelineSimulation {
         }
         simulation.runFaults(environment.scenario().faults(), INPUT_PERIOD_MS + FINAL_PERIOD_MS);
 
-        for (long waitMs = 0; !workload.listMissingOutputs().isEmpty(); waitMs += POLL_INTERVAL_MS) {
+        long clockWaitMs = pipeline.getLastTimestampMs() - environment.scheduler().getEpochMs();
+        for (long waitMs = -Math.max(0, clockWaitMs); !workload.listMissingOutputs().isEmpty(); waitMs += POLL_INTERVAL_MS) {
             if (waitMs > PROGRESS_TIMEOUT_MS) {
                 throw new AssertionError("EveryResultAppears: the outputs lack "
                         + workload.listMissingOutputs().get(0) + "; the workers report "
@@ -72,6 +77,10 @@ final class PipelineSimulation {
         Coverage coverage = simulation.getCoverage();
         coverage.add("pipelines that match their model", 1);
         pipeline.operations().forEach(operation -> coverage.add("pipeline with " + operation.kind(), 1));
+        pipeline.inputCounts()
+                .values()
+                .forEach(count -> coverage.add(
+                        "input with " + (count < pipeline.taskCount() ? "fewer" : "no fewer") + " partitions than tasks", 1));
         return coverage;
     }
 

@@ -9,6 +9,7 @@ import dev.attest.api.Topic;
 import dev.attest.config.AttestConfig;
 import dev.attest.examples.CaptureMatching;
 import dev.attest.examples.CardVelocity;
+import dev.attest.examples.ExchangeRates;
 import dev.attest.examples.UserSessions;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
@@ -48,9 +49,9 @@ class DslExamplesIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
     private static final List<Topic<String, ?>> INPUTS = List.of(
-            CardVelocity.CARD_USES, CaptureMatching.AUTHORIZATIONS, CaptureMatching.CAPTURES, UserSessions.CLICKS);
+            CardVelocity.CARD_USES, CaptureMatching.AUTHORIZATIONS, CaptureMatching.CAPTURES, UserSessions.CLICKS, ExchangeRates.SALES, ExchangeRates.RATES);
     private static final List<Topic<String, ?>> OUTPUTS =
-            List.of(CardVelocity.ALERTS, CardVelocity.LATE_USES, CaptureMatching.OUTCOMES, UserSessions.SESSIONS);
+            List.of(CardVelocity.ALERTS, CardVelocity.LATE_USES, CaptureMatching.OUTCOMES, UserSessions.SESSIONS, ExchangeRates.EURO_SALES);
 
     @TempDir
     Path directory;
@@ -62,6 +63,7 @@ class DslExamplesIT {
     /** By the time of its authorization, which is also its ID and amount, whether a payment has a capture. */
     private final TreeMap<Long, Boolean> authorizations = new TreeMap<>();
 
+    private final Map<String, Integer> rates = new HashMap<>();
     private final List<String> expected = new ArrayList<>();
     private final List<String> actual = new ArrayList<>();
     private long timeMs = 1_700_000_000_000L;
@@ -72,7 +74,8 @@ class DslExamplesIT {
             Map<String, Application> applications = Map.of(
                     "velocity", CardVelocity.createApplication(),
                     "matching", CaptureMatching.createApplication(),
-                    "visits", UserSessions.createApplication());
+                    "visits", UserSessions.createApplication(),
+"conversion", ExchangeRates.createApplication());
             applications.forEach((id, application) -> new Thread(() -> Attest.run(
                             application,
                             AttestConfig.of(Map.of(
@@ -93,7 +96,7 @@ class DslExamplesIT {
         try (LocalCluster cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests())) {
             Stream.concat(INPUTS.stream(), OUTPUTS.stream())
                     .forEach(topic -> ClusterAdmin.createTopic(
-                            cluster.getAdmin(), topic.name(), PARTITION_COUNT, Map.of("retention.ms", "-1")));
+                            cluster.getAdmin(), topic.name(), topic.equals(ExchangeRates.RATES) ? 1 : PARTITION_COUNT, Map.of("retention.ms", "-1")));
             String servers = cluster.getBootstrapServers();
             // A burst is a transaction, so that no partition is ahead of the others by hours of event time.
             try (var producer = new KafkaProducer<>(
@@ -138,7 +141,7 @@ class DslExamplesIT {
                 if (burst == BURSTS_PER_ROUND / 2) {
                     await().atMost(TIMEOUT).pollInSameThread().until(() -> {
                         List<String> lines = actual.subList(formerCount, readOutputs(consumer));
-                        return Stream.of(CardVelocity.ALERTS, CaptureMatching.OUTCOMES, UserSessions.SESSIONS)
+                        return Stream.of(CardVelocity.ALERTS, CaptureMatching.OUTCOMES, UserSessions.SESSIONS, ExchangeRates.EURO_SALES)
                                 .allMatch(topic -> lines.stream().anyMatch(line -> line.startsWith(topic.name())));
                     });
                 }
@@ -160,6 +163,8 @@ class DslExamplesIT {
             clicksByUser.computeIfAbsent(user, absent -> new TreeSet<>()).add(timeMs);
             send(producer, UserSessions.CLICKS, user, "/home");
 
+            sendRateOrSale(producer, step);
+
             Long authorizedMs = authorizations.ceilingKey(timeMs - random.nextLong(2 * WEEK_MS));
             if (authorizedMs == null || random.nextBoolean()) {
                 authorizations.put(timeMs, false);
@@ -173,6 +178,20 @@ class DslExamplesIT {
             }
         }
         producer.commitTransaction();
+    }
+
+    private void sendRateOrSale(KafkaProducer<String, byte[]> producer, int amount) {
+        String currency = "C" + random.nextInt(30);
+        if (random.nextInt(4) == 0) {
+            Integer rate = rates.compute(currency, (same, old) -> random.nextInt(9) == 0 ? null : random.nextInt(500));
+            send(producer, ExchangeRates.RATES, currency, rate == null ? null : rate.toString());
+        } else {
+            String merchant = "shop-" + random.nextInt(50);
+            send(producer, ExchangeRates.SALES, merchant, amount + " " + currency);
+            Integer rate = rates.get(currency);
+            String result = rate == null ? "no rate for " + amount + " " + currency : amount * rate + " EUR";
+            expect(ExchangeRates.EURO_SALES, merchant, result, timeMs);
+        }
     }
 
     /** These records have no result of their own, because nothing follows them. */

@@ -145,6 +145,16 @@ class KafkaStreamsComparisonTest {
             case TABLE_JOIN -> stream.join(builder.<String, Long>table(Pipeline.ROWS), Functions::combineValues);
             case TABLE_LEFT_JOIN ->
                 stream.leftJoin(builder.<String, Long>table(Pipeline.ROWS), Functions::combineValues);
+            case GLOBAL_JOIN ->
+                stream.join(
+                        builder.<String, Long>globalTable(Pipeline.ROWS),
+                        (key, value) -> Functions.selectKey(value),
+                        Functions::combineValues);
+            case GLOBAL_LEFT_JOIN ->
+                stream.leftJoin(
+                        builder.<String, Long>globalTable(Pipeline.ROWS),
+                        (key, value) -> Functions.selectKey(value),
+                        Functions::combineValues);
             case TUMBLING ->
                 recordWindows(stream.groupByKey()
                         .windowedBy(TimeWindows.ofSizeAndGrace(first, grace))

@@ -11,7 +11,7 @@ final class PipelineDriver {
 
     /** Sends all input with a few crashes in between, and returns the outputs' descriptions. */
     static List<String> runPipeline(Pipeline pipeline, long seed) {
-        TestDriver driver = new TestDriver(PipelineApplication.buildApplication(pipeline), pipeline.taskCount());
+        TestDriver driver = new TestDriver(PipelineApplication.buildApplication(pipeline), pipeline.taskCount(), pipeline.inputCounts());
         // The partitions then wait for each other.
         driver.setWallClock(Instant.ofEpochMilli(pipeline.inputs().get(0).timestampMs() - 1));
         SplittableRandom random = new SplittableRandom(seed);
@@ -30,6 +30,7 @@ final class PipelineDriver {
                 default -> {}
             }
         }
+        driver.setWallClock(Instant.ofEpochMilli(pipeline.getLastTimestampMs() + 1));
         return pipeline.describeOutputs(pipeline.listOutputs().stream()
                 .flatMap(topic -> driver.readOutput(PipelineApplication.createTopic(topic)).stream())
                 .map(record ->

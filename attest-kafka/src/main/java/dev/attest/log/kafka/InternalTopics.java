@@ -51,10 +51,14 @@ final class InternalTopics {
                 names.stream().filter(name -> !topics.managed().contains(name)).toList());
         List<TopicState> inputs = selectUserTopics.apply(topics.inputs());
         List<TopicState> outputs = selectUserTopics.apply(topics.outputs());
+        List<TopicState> keyedInputs = cluster.selectTopics(topics.listKeyedUserInputs());
+        int inputCount = keyedInputs.isEmpty()
+                ? inputs.stream().mapToInt(TopicState::getPartitionCount).max().orElseThrow()
+                : keyedInputs.get(0).getPartitionCount();
         return new InternalTopics(
                 config,
                 topics,
-                findTaskCount(config, topics, cluster).orElse(inputs.get(0).getPartitionCount()),
+                findTaskCount(config, topics, cluster).orElse(inputCount),
                 (outputs.isEmpty() ? inputs : outputs).get(0));
     }
 

@@ -61,9 +61,7 @@ final class Provisioner {
 
     /** Equal counts that do not fit an existing application are left to its workers, which halt until that is repaired. */
     static Optional<String> findPartitionCountProblem(KafkaConfig config, Topics topics, ClusterState cluster) {
-        List<TopicState> inputs = cluster.selectTopics(topics.inputs().stream()
-                .filter(name -> !topics.managed().contains(name))
-                .toList());
+        List<TopicState> inputs = cluster.selectTopics(topics.listKeyedUserInputs());
         int taskCount = InternalTopics.findTaskCount(config, topics, cluster).orElse(0);
         if (config.getTaskCount() > 0 && config.getTaskCount() != taskCount) {
             return Optional.of(
@@ -72,7 +70,7 @@ final class Provisioner {
         boolean areMultiples =
                 taskCount > 0 && inputs.stream().allMatch(input -> input.getPartitionCount() % taskCount == 0);
         boolean areEqual =
-                inputs.stream().map(TopicState::getPartitionCount).distinct().count() == 1;
+                inputs.stream().map(TopicState::getPartitionCount).distinct().count() <= 1;
         boolean isNew = !cluster.topics().containsKey(topics.getChangelog());
         if (!areMultiples && (!areEqual || (isNew && config.getTaskCount() > 0))) {
             return Optional.of("Input topics must have the same partition count"
