@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>dev.attest</groupId>
+      <artifactId>attest-dsl</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.attest</groupId>
       <artifactId>attest-harness</artifactId>
     </dependency>
     <dependency>

@@ -3,6 +3,7 @@ package dev.attest.bench;
 import dev.attest.bench.copy.CopyCommand;
 import dev.attest.bench.jobs.JobsCommand;
 import dev.attest.bench.jobs.StagesCommand;
+import dev.attest.bench.nexmark.NexmarkCommand;
 import dev.attest.bench.peer.streams.StreamsRestore;
 import dev.attest.bench.peer.streams.StreamsSnapshot;
 import dev.attest.bench.recovery.RecoveryCommand;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
             CopyCommand.class,
             JobsCommand.class,
             StagesCommand.class,
+            NexmarkCommand.class,
             StoreBenchmark.class,
             StreamsSnapshot.class,
             StreamsRestore.class

@@ -1,5 +1,6 @@
 package dev.attest.bench.jobs;
 
+import dev.attest.bench.peer.streams.StreamsJobs;
 import dev.attest.bench.report.Report;
 import dev.attest.bench.system.SystemOptions;
 import dev.attest.bench.system.SystemUnderTest;
@@ -89,7 +90,7 @@ public final class JobsCommand implements Callable<Integer> {
     private double measureRate(Testbed testbed, SystemUnderTest system, JobSpec spec, InputShape shape, long seed)
             throws IOException {
         String servers = testbed.getCluster().getBootstrapServers();
-        try (JobDeployment deployment = new JobDeployment(testbed, spec, partitionCount, system::createJobsCommand);
+        try (JobDeployment deployment = new JobDeployment(testbed, spec, partitionCount, directory -> system.createLibraryCommand(AttestJobs.class, StreamsJobs.class, directory));
                 EventWriter input = new EventWriter(servers, spec, shape, partitionCount, seed);
                 ResultReader results = deployment.openResults()) {
             ChildProcess worker = deployment.getWorker();

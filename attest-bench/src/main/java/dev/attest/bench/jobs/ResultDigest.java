@@ -4,23 +4,36 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
 /** The count and the hash of a multiset of results. */
-final class ResultDigest {
+public final class ResultDigest {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
 
     private long count;
     private long hashSum;
 
-    void addResult(String key, String value) {
+    public void addResult(String key, String value) {
         count++;
-        hashSum += HASHER.hashLongLongToLong(HASHER.hashCharsToLong(key), HASHER.hashCharsToLong(value));
+        hashSum += hashResult(key, value);
+    }
+
+    public void removeResult(String key, String value) {
+        count--;
+        hashSum -= hashResult(key, value);
+    }
+
+    private static long hashResult(String key, String value) {
+        return HASHER.hashLongLongToLong(HASHER.hashCharsToLong(key), HASHER.hashCharsToLong(value));
+    }
+
+    public boolean matches(ResultDigest other) {
+        return count == other.count && hashSum == other.hashSum;
     }
 
     long getCount() {
         return count;
     }
 
-    void requireEqual(ResultDigest expected) {
-        if (count != expected.count || hashSum != expected.hashSum) {
+    public void requireEqual(ResultDigest expected) {
+        if (!matches(expected)) {
             throw new IllegalStateException("the job has %d results with hash %016x; expected %d with hash %016x"
                     .formatted(count, hashSum, expected.count, expected.hashSum));
         }

@@ -4,6 +4,7 @@ import dev.attest.bench.testbed.Topic;
 import dev.attest.harness.cluster.ChildProcess;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -11,7 +12,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Reads a job's committed results, and compares them with the model's. */
-final class ResultReader implements AutoCloseable {
+public final class ResultReader implements AutoCloseable {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
 
     private final KafkaConsumer<String, String> consumer;
@@ -35,16 +36,27 @@ final class ResultReader implements AutoCloseable {
 
     /** Also passes each result to {@code observer} when it arrives. */
     void verifyResults(ResultDigest expected, ChildProcess worker, Consumer<ConsumerRecord<String, String>> observer) {
-        long progressNanos = System.nanoTime();
-        while (results.getCount() < expected.getCount()
-                && System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos()) {
-            worker.requireAlive();
-            ConsumerRecords<String, String> records = consumer.poll(Duration.ofMillis(100));
-            records.forEach(record -> results.addResult(record.key(), record.value()));
-            records.forEach(observer);
-            progressNanos = records.isEmpty() ? progressNanos : System.nanoTime();
-        }
+        readUntil(
+                () -> results.getCount() >= expected.getCount(),
+                worker,
+                observer.andThen(record -> results.addResult(record.key(), record.value())));
         results.requireEqual(expected);
+    }
+
+    /** Passes results to {@code observer} until {@code isComplete}, or until none has arrived for a long time. */
+    public void readUntil(BooleanSupplier isComplete, ChildProcess worker, Consumer<ConsumerRecord<String, String>> observer) {
+        long progressNanos = System.nanoTime();
+        while (!isComplete.getAsBoolean() && System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos()) {
+            worker.requireAlive();
+            progressNanos = pollResults(Duration.ofMillis(100), observer) ? System.nanoTime() : progressNanos;
+        }
+    }
+
+    /** Returns whether there was a result. */
+    public boolean pollResults(Duration timeout, Consumer<ConsumerRecord<String, String>> observer) {
+        ConsumerRecords<String, String> records = consumer.poll(timeout);
+        records.forEach(observer);
+        return !records.isEmpty();
     }
 
     @Override

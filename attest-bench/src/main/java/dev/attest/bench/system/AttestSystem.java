@@ -1,6 +1,5 @@
 package dev.attest.bench.system;
 
-import dev.attest.bench.jobs.AttestJobs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,8 +32,8 @@ public record AttestSystem(String name, Path launcher, List<String> properties) 
     }
 
     @Override
-    public List<String> createJobsCommand(Path temporaryDirectory) {
-        return createLibraryCommand(AttestJobs.class, temporaryDirectory);
+    public List<String> createLibraryCommand(Class<?> attestClass, Class<?> streamsClass, Path temporaryDirectory) {
+        return createLibraryCommand(attestClass, temporaryDirectory);
     }
 
     /** Uses the launcher's jars, but only the JVM options that the manual recommends to users of the library. */

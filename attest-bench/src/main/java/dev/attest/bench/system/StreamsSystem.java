@@ -1,7 +1,6 @@
 package dev.attest.bench.system;
 
 import dev.attest.bench.peer.streams.LagFile;
-import dev.attest.bench.peer.streams.StreamsJobs;
 import dev.attest.bench.peer.streams.StreamsPayments;
 import dev.attest.harness.cluster.ClusterAdmin;
 import java.nio.file.Path;
@@ -57,9 +56,9 @@ public record StreamsSystem(String name, List<String> properties) implements Sys
     }
 
     @Override
-    public List<String> createJobsCommand(Path temporaryDirectory) {
+    public List<String> createLibraryCommand(Class<?> attestClass, Class<?> streamsClass, Path temporaryDirectory) {
         List<String> command =
-                PeerCommand.createPeerCommand("attest-bench", StreamsJobs.class.getName(), 1, temporaryDirectory);
+                PeerCommand.createPeerCommand("attest-bench", streamsClass.getName(), 1, temporaryDirectory);
         command.addAll(properties);
         return command;
     }

@@ -12,8 +12,8 @@ public interface SystemUnderTest {
     /** Returns the command that runs one worker in the foreground. */
     List<String> createCommand(WorkerSpec spec);
 
-    /** Returns the command of a worker for {@code attest bench jobs}, which takes further {@code name=value} arguments. */
-    default List<String> createJobsCommand(Path temporaryDirectory) {
+    /** Returns the command that runs this system's main class of a library job. It takes further {@code name=value} arguments. */
+    default List<String> createLibraryCommand(Class<?> attestClass, Class<?> streamsClass, Path temporaryDirectory) {
         throw new IllegalArgumentException("system " + name() + " implements only the payments job");
     }
 

@@ -60,14 +60,20 @@ public final class StreamsJobs {
     public static void main(String[] arguments) {
         Map<String, String> overrides = PeerArguments.parse(arguments);
         StreamsJobs jobs = new StreamsJobs(overrides);
+        Properties properties = createProperties();
+        properties.putAll(overrides);
+        jobs.addJob().to(jobs.spec.getResultTopic(), Produced.with(TEXT, TEXT));
+        new KafkaStreams(jobs.builder.build(properties), properties).start();
+    }
+
+    /** Returns the tuning of all library jobs. */
+    public static Properties createProperties() {
         Properties properties = StreamsPayments.createTunedProperties();
         properties.setProperty("enable.transactional.statestores", "false");
         properties.setProperty("topology.optimization", "all");
         properties.setProperty("transaction.timeout.ms", "60000");
         properties.setProperty("rocksdb.config.setter", JobsRocksDbTuning.class.getName());
-        properties.putAll(overrides);
-        jobs.addJob().to(jobs.spec.getResultTopic(), Produced.with(TEXT, TEXT));
-        new KafkaStreams(jobs.builder.build(properties), properties).start();
+        return properties;
     }
 
     private KStream<String, String> addJob() {
