@@ -340,8 +340,9 @@ public final class ApplicationBuilder {
                         || input.mode() == InputMode.PRIORITY
                         || input.mode() == InputMode.HELD
                         || partitionCheck != null)) {
-            throw new IllegalArgumentException("input " + input.topic().name() + " has any partition count, so its keys can be in"
-                    + " any task. It cannot be a stage, materialized, PRIORITY or HELD, or have checkPartitioning()");
+            throw new IllegalArgumentException(
+                    "input " + input.topic().name() + " has any partition count, so its keys can be in"
+                            + " any task. It cannot be a stage, materialized, PRIORITY or HELD, or have checkPartitioning()");
         }
     }
 

@@ -9,7 +9,8 @@ import org.apache.kafka.common.serialization.Serde;
  * @param isManaged whether the application creates the topic itself, as {@code <application-id>-<name>}
  * @param hasAnyPartitionCount see {@link #withAnyPartitionCount}
  */
-public record Topic<K, V>(String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged, boolean hasAnyPartitionCount)
+public record Topic<K, V>(
+        String name, Serde<K> keySerde, Serde<V> valueSerde, boolean isManaged, boolean hasAnyPartitionCount)
         implements Resource {
     public Topic {
         Arguments.checkName("topic", name);

@@ -447,7 +447,8 @@ public final class KStream<K, V> {
             BiFunction<? super V, ? super T, ? extends R> joiner,
             boolean keepsUnmatched) {
         String label = graph.createLabel(operation, name);
-        KStream<K, V> input = shape.keySerde() == null ? withKeySerde(table.getStore().keySerde()) : this;
+        KStream<K, V> input =
+                shape.keySerde() == null ? withKeySerde(table.getStore().keySerde()) : this;
         return input.requirePartitioned(label, name)
                 .addLookup(label, table, (key, value) -> Graph.requirePart(key, "key", label), joiner, keepsUnmatched);
     }

@@ -44,7 +44,8 @@ public final class StreamsBuilder {
                         topic,
                         InputMode.UNTIMED,
                         task -> Inputs.createProcessor(step.openSuccessors(task), extractor)));
-        return new KStream<>(graph, step, Shape.of(topic).without(Shape.Trait.PARTITIONED).without(Shape.Trait.TIMED));
+        return new KStream<>(
+                graph, step, Shape.of(topic).without(Shape.Trait.PARTITIONED).without(Shape.Trait.TIMED));
     }
 
     /** Keeps the latest value of each key of {@code topic}, which may be compacted, in a store that has the topic's name. */
@@ -73,7 +74,10 @@ public final class StreamsBuilder {
         Step<K, V> step = new Step<K, V>("stream(" + topic.name() + ")")
                 .addBranch(new Step<K, V>("to " + label).addResources(stage).markTerminal());
         graph.addCaller(
-                Graph.CallerKind.TABLE, step, topic, builder -> builder.addInput(topic, Processors.forwardTable(stage)));
+                Graph.CallerKind.TABLE,
+                step,
+                topic,
+                builder -> builder.addInput(topic, Processors.forwardTable(stage)));
         return stage;
     }
 

@@ -25,7 +25,8 @@ record TimeWindowing(TimeWindows windows) implements Windowing {
                 unstaged, name + "-combiner", label, aggregation.update(), merger, aggregation.serde());
         // A handler's record precedes the receiver's handlers of the same time, so the grace period need not grow.
         KStream<K, A> partials = addWindows(combiner, graceMs).toStream().addStage(label, name + "-partials");
-        Update<K, A, A> merge = (key, partial, previous) -> previous == null ? partial : merger.apply(previous, partial);
+        Update<K, A, A> merge =
+                (key, partial, previous) -> previous == null ? partial : merger.apply(previous, partial);
         return addWindows(new WindowAggregation<>(partials, name, label, merge, merger, aggregation.serde()), graceMs);
     }
 

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 interface Update<K, V, A> {
     A computeValue(K key, V value, @Nullable A previous);
 
-    static <K, V, A> Update<K, V, A> startWith(Supplier<A> initializer, Aggregator<? super K, ? super V, A> aggregator) {
-        return (key, value, previous) -> aggregator.addValue(key, value, previous == null ? initializer.get() : previous);
+    static <K, V, A> Update<K, V, A> startWith(
+            Supplier<A> initializer, Aggregator<? super K, ? super V, A> aggregator) {
+        return (key, value, previous) ->
+                aggregator.addValue(key, value, previous == null ? initializer.get() : previous);
     }
 }

@@ -27,7 +27,11 @@ public final class ExchangeRates {
     public static Application createApplication() {
         StreamsBuilder builder = new StreamsBuilder();
         builder.stream(SALES)
-                .leftJoin("convert", builder.globalTable(RATES), (merchant, sale) -> getField(sale, 1), ExchangeRates::convert)
+                .leftJoin(
+                        "convert",
+                        builder.globalTable(RATES),
+                        (merchant, sale) -> getField(sale, 1),
+                        ExchangeRates::convert)
                 .to(EURO_SALES);
         return builder.toApplicationBuilder().setMaxDelay(Duration.ofSeconds(1)).build();
     }

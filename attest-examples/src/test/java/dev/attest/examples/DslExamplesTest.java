@@ -67,7 +67,8 @@ class DslExamplesTest {
         }
 
         assertThat(readLines(driver, ExchangeRates.EURO_SALES))
-                .containsExactlyInAnyOrder("shop=no rate for 10 USD@5", "shop=1.0 EUR@15", "shop=2.0 EUR@25", "shop=3.0 EUR@35");
+                .containsExactlyInAnyOrder(
+                        "shop=no rate for 10 USD@5", "shop=1.0 EUR@15", "shop=2.0 EUR@25", "shop=3.0 EUR@35");
     }
 
     private static List<String> readLines(TestDriver driver, Topic<?, ?> topic) {

@@ -39,7 +39,9 @@ public final class InputNames {
     /** Returns the partitions below {@code partitionCount} that belong to {@code task}, in ascending order. A count of 0 is unknown, and gives its own. */
     public static List<TopicPartition> listPartitions(String topic, int task, int taskCount, int partitionCount) {
         List<TopicPartition> partitions = new ArrayList<>(1);
-        for (int partition = task; partition < partitionCount || (partitionCount == 0 && partition == task); partition += taskCount) {
+        for (int partition = task;
+                partition < partitionCount || (partitionCount == 0 && partition == task);
+                partition += taskCount) {
             partitions.add(new TopicPartition(topic, partition));
         }
         return partitions;

@@ -26,7 +26,11 @@ public record Topics(
         List<String> unkeyed) {
     /** Describes an application whose inputs are all co-partitioned. */
     public Topics(
-            String applicationId, List<String> inputs, List<String> outputs, List<String> managed, List<String> uncompacted) {
+            String applicationId,
+            List<String> inputs,
+            List<String> outputs,
+            List<String> managed,
+            List<String> uncompacted) {
         this(applicationId, inputs, outputs, managed, uncompacted, List.of());
     }
 

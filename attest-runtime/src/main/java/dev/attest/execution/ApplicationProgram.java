@@ -59,8 +59,12 @@ public final class ApplicationProgram implements Program {
                         Stream.ofNullable(application.deadLetterTopic()))
                 .distinct()
                 .toList();
-        topics =
-                new Topics(applicationId, List.copyOf(inputs), outputs, List.copyOf(managed), List.copyOf(uncompacted),
+        topics = new Topics(
+                applicationId,
+                List.copyOf(inputs),
+                outputs,
+                List.copyOf(managed),
+                List.copyOf(uncompacted),
                 application.inputs().stream()
                         .filter(input -> input.topic().hasAnyPartitionCount())
                         .map(input -> input.topic().name())
@@ -117,7 +121,10 @@ public final class ApplicationProgram implements Program {
     public FeatureLevel getMinFeatureLevel() {
         boolean hasStart =
                 application.inputs().stream().anyMatch(input -> input.start().kind() != StartPosition.Kind.OLDEST);
-        return application.hasOrderedStages() || !topics.unkeyed().isEmpty() || !application.settings().isEmpty() || hasStart
+        return application.hasOrderedStages()
+                        || !topics.unkeyed().isEmpty()
+                        || !application.settings().isEmpty()
+                        || hasStart
                 ? FeatureLevel.LEVEL_4
                 : FeatureLevel.MINIMUM;
     }

@@ -38,7 +38,8 @@ final class GapChecks implements AccessScope.StoreListener {
                                 + TableFreshness.INCOMPLETE_ADVICE);
             } else if (input.getBinding().isForwardedTable()) {
                 check.getGaps()
-                        .refuseGaps("A record of any task can need one of those rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
+                        .refuseGaps(
+                                "A record of any task can need one of those rows. " + InputGaps.CUSTOM_TABLE_ADVICE);
             } else if (store == null) {
                 customChecks.add(check);
                 scope.getAccess().setStoreListener(this);

@@ -17,7 +17,9 @@ final class InputLayout {
 
     InputLayout(Topics topics, int taskCount, ExecutionContext context) {
         queries = context.queries();
-        topics.inputs().forEach(topic -> inputs.add(new InputPartitions(topic, taskCount, topics.unkeyed().contains(topic), context)));
+        topics.inputs()
+                .forEach(topic -> inputs.add(
+                        new InputPartitions(topic, taskCount, topics.unkeyed().contains(topic), context)));
         topics.listSourceInputs()
                 .forEach(topic -> sourceCounts.put(topic, getPartitions(topic).getPartitionCount()));
     }

@@ -29,7 +29,8 @@ final class InputPartitions {
         int lastPartition = committed.get(committed.size() - 1).partition();
         int committedCount = (lastPartition / taskCount + 1) * taskCount;
         if (isUnkeyed) {
-            committedCount = lastPartition > task || context.progress().positions().containsKey(topic) ? lastPartition + 1 : 0;
+            committedCount =
+                    lastPartition > task || context.progress().positions().containsKey(topic) ? lastPartition + 1 : 0;
         }
         partitionCount = Math.max(committedCount, queries.getInputPartitionCount(topic));
         partitions = InputNames.listPartitions(topic, task, taskCount, Math.max(task + 1, partitionCount));

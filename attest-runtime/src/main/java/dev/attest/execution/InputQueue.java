@@ -366,7 +366,9 @@ final class InputQueue implements Handover, AutoCloseable {
     }
 
     Request<Long> requestEndOffset(byte @Nullable [] barrierValue) {
-        return isAbsent ? context.queries().createAnswer(0L) : context.queries().requestEndOffset(partition, barrierValue);
+        return isAbsent
+                ? context.queries().createAnswer(0L)
+                : context.queries().requestEndOffset(partition, barrierValue);
     }
 
     long getFirstTimestampMs() {

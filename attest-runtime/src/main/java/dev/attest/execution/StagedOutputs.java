@@ -92,7 +92,12 @@ final class StagedOutputs extends RecordTransaction.Participant {
         }
         transaction.countWrite(contentBytes);
         records.addRecord(
-                destination.getTopic(), destination.selectPartition(key, copyIndex), timestampMs, key, value, headerArray);
+                destination.getTopic(),
+                destination.selectPartition(key, copyIndex),
+                timestampMs,
+                key,
+                value,
+                headerArray);
     }
 
     long getStagedBytes() {

@@ -110,8 +110,8 @@ final class TableCursor implements Cursor {
     }
 
     private PositionLostException createRefusal(String reason) {
-        return new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + position.offset() + ". "
-                + reason + ". " + TableFreshness.LAG_ADVICE);
+        return new PositionLostException(InputGaps.describeGap(partition) + "at or after offset " + position.offset()
+                + ". " + reason + ". " + TableFreshness.LAG_ADVICE);
     }
 
     @Override

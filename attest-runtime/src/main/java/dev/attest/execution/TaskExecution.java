@@ -109,7 +109,11 @@ final class TaskExecution implements Execution {
         InputRunner<?, ?> first = null;
         for (TopicPartition partition : partitions.listPartitions()) {
             var queue = new InputQueue(
-                    partition, binding, partitions.getPartitionCount(), isMerged || partitions.listPartitions().size() > 1, context);
+                    partition,
+                    binding,
+                    partitions.getPartitionCount(),
+                    isMerged || partitions.listPartitions().size() > 1,
+                    context);
             queue.setPlannedReplay(new PlannedReplay(queue, application, definitions, context));
             scope.addHandover(queue);
             var checks = new InputChecks(

@@ -90,7 +90,11 @@ public final class JobsCommand implements Callable<Integer> {
     private double measureRate(Testbed testbed, SystemUnderTest system, JobSpec spec, InputShape shape, long seed)
             throws IOException {
         String servers = testbed.getCluster().getBootstrapServers();
-        try (JobDeployment deployment = new JobDeployment(testbed, spec, partitionCount, directory -> system.createLibraryCommand(AttestJobs.class, StreamsJobs.class, directory));
+        try (JobDeployment deployment = new JobDeployment(
+                        testbed,
+                        spec,
+                        partitionCount,
+                        directory -> system.createLibraryCommand(AttestJobs.class, StreamsJobs.class, directory));
                 EventWriter input = new EventWriter(servers, spec, shape, partitionCount, seed);
                 ResultReader results = deployment.openResults()) {
             ChildProcess worker = deployment.getWorker();

@@ -44,7 +44,8 @@ public final class ResultReader implements AutoCloseable {
     }
 
     /** Passes results to {@code observer} until {@code isComplete}, or until none has arrived for a long time. */
-    public void readUntil(BooleanSupplier isComplete, ChildProcess worker, Consumer<ConsumerRecord<String, String>> observer) {
+    public void readUntil(
+            BooleanSupplier isComplete, ChildProcess worker, Consumer<ConsumerRecord<String, String>> observer) {
         long progressNanos = System.nanoTime();
         while (!isComplete.getAsBoolean() && System.nanoTime() - progressNanos < PROGRESS_TIMEOUT.toNanos()) {
             worker.requireAlive();

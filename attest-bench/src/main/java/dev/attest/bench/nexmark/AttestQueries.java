@@ -67,7 +67,8 @@ public final class AttestQueries {
                         .keyBy("by-seller", Auction::seller, LONGS)
                         .join("sellers", builder.table(defineTopic(Source.PERSONS, Person.SERDE)), Map::entry)
                         .filter((seller, match) -> match.getValue().isLocal())
-                        .map((seller, match) -> pair("" + match.getKey().id(), match.getValue().details()));
+                        .map((seller, match) ->
+                                pair("" + match.getKey().id(), match.getValue().details()));
             case Q4 ->
                 findWinners()
                         .keyBy("by-category", Offer::category, LONGS)
@@ -88,7 +89,11 @@ public final class AttestQueries {
             case Q6 ->
                 findWinners()
                         .keyBy("by-seller", Offer::seller, LONGS)
-                        .aggregate("recent", RecentPrices::createEmpty, (key, offer, recent) -> recent.add(offer), RecentPrices.SERDE)
+                        .aggregate(
+                                "recent",
+                                RecentPrices::createEmpty,
+                                (key, offer, recent) -> recent.add(offer),
+                                RecentPrices.SERDE)
                         .toStream()
                         .map((seller, recent) -> pair("" + seller, recent.format()));
             case Q7 ->
@@ -107,7 +112,8 @@ public final class AttestQueries {
                                 "sellers",
                                 builder.stream(defineTopic(Source.PERSONS, Person.SERDE)),
                                 Map::entry,
-                                JoinWindows.ofTimeDifferenceAndGrace(WINDOW, ADVANCE).after(ZERO))
+                                JoinWindows.ofTimeDifferenceAndGrace(WINDOW, ADVANCE)
+                                        .after(ZERO))
                         .filter((seller, match) -> match.getKey().sharesWindow(match.getValue()))
                         .map((seller, match) -> pair("" + match.getKey().id(), "" + seller));
             case Q9 -> findWinners().map((auction, offer) -> pair("" + auction, "" + offer.price()));
@@ -118,7 +124,8 @@ public final class AttestQueries {
                         .keyBy("by-bidder", bidder -> bidder, LONGS)
                         .windowedBy(SessionWindows.ofInactivityGapAndGrace(WINDOW, ZERO))
                         .count("sessions")
-                        .toStream((bidder, session, count) -> pair(bidder + "@" + session.startMs() + "-" + (session.endMs() - 1), "" + count))
+                        .toStream((bidder, session, count) ->
+                                pair(bidder + "@" + session.startMs() + "-" + (session.endMs() - 1), "" + count))
                         .map((bidder, result) -> result);
             case Q13 ->
                 readBids()

@@ -73,7 +73,11 @@ final class EventGenerator {
         for (int partition = 0; query.hasUpdates() && partition < partitionCount; partition++) {
             // A null key fits every partition, and no query sees the key of a bid without a price.
             receiver.sendEvent(
-                    Source.BIDS, partition, timeMs, null, Bid.SERDE.serializer().serialize("", new Bid(0, 0, 0, 0, timeMs, "")));
+                    Source.BIDS,
+                    partition,
+                    timeMs,
+                    null,
+                    Bid.SERDE.serializer().serialize("", new Bid(0, 0, 0, 0, timeMs, "")));
         }
         return sentCount - startCount;
     }
@@ -89,7 +93,12 @@ final class EventGenerator {
         for (int index = 0; query.reads(Source.AUCTIONS) && index < AUCTIONS_PER_ROUND; index++) {
             long expiryMs = timeMs + random.nextLong(1, 400);
             Auction auction = new Auction(
-                    AUCTIONS_PER_ROUND * round + index, drawPerson(), random.nextInt(10, 15), timeMs, expiryMs, drawText(460));
+                    AUCTIONS_PER_ROUND * round + index,
+                    drawPerson(),
+                    random.nextInt(10, 15),
+                    timeMs,
+                    expiryMs,
+                    drawText(460));
             model.addAuction(auction);
             sendEvent(Source.AUCTIONS, auction.id(), Auction.SERDE, auction);
         }

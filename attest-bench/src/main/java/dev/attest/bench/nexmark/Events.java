@@ -125,7 +125,9 @@ public final class Events {
     public record Mean(long sum, long count) {
         public static final Mean EMPTY = new Mean(0, 0);
         public static final Serde<Mean> SERDE = createSerde(
-                mean -> new long[] {mean.sum, mean.count}, mean -> "", (fields, text) -> new Mean(fields[0], fields[1]));
+                mean -> new long[] {mean.sum, mean.count},
+                mean -> "",
+                (fields, text) -> new Mean(fields[0], fields[1]));
 
         /** A {@code weight} of -1 removes the offer. */
         public Mean add(Offer offer, int weight) {
@@ -185,7 +187,8 @@ public final class Events {
                     for (int index = 0; index < fields.length; index++) {
                         fields[index] = input.getLong();
                     }
-                    return constructor.apply(fields, new String(bytes, input.position(), input.remaining(), ISO_8859_1));
+                    return constructor.apply(
+                            fields, new String(bytes, input.position(), input.remaining(), ISO_8859_1));
                 });
     }
 

@@ -87,7 +87,8 @@ public final class NexmarkCommand implements Callable<Integer> {
                 rate = run.runBacklog(countEvents(rate, WARM_UP_BACKLOG_SECONDS));
             } while (run.getCpuSeconds() < warmUpSeconds);
             run.confineToOneCore();
-            report.addValue(query.name(), system.name(), "events/s", run.runBacklog(countEvents(rate, measuredSeconds)));
+            report.addValue(
+                    query.name(), system.name(), "events/s", run.runBacklog(countEvents(rate, measuredSeconds)));
             if (waitSeconds > 0 && !query.hasUpdates()) {
                 double waitMs = run.measureMedianWaitMs(Duration.ofSeconds(waitSeconds));
                 report.addValue(query.name(), system.name(), "median wait (ms)", waitMs);

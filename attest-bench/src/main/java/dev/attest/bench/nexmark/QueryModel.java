@@ -90,9 +90,11 @@ final class QueryModel {
         } else if (query == Query.Q6) {
             TreeMap<Long, Long> prices = pricesBySeller.computeIfAbsent(auction.seller(), absent -> new TreeMap<>());
             prices.put(auction.id(), bid.price());
-            List<Long> latest = prices.descendingMap().values().stream().limit(10).toList();
+            List<Long> latest =
+                    prices.descendingMap().values().stream().limit(10).toList();
             results.addResult(
-                    "" + auction.seller(), latest.stream().mapToLong(price -> price).sum() + "/" + latest.size());
+                    "" + auction.seller(),
+                    latest.stream().mapToLong(price -> price).sum() + "/" + latest.size());
         } else {
             results.addResult("" + auction.id(), "" + bid.price());
         }

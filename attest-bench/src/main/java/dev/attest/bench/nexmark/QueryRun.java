@@ -48,7 +48,9 @@ final class QueryRun implements AutoCloseable {
                 Query.getResultTopic(applicationId),
                 partitionCount,
                 directory -> Stream.concat(
-                                system.createLibraryCommand(AttestQueries.class, StreamsQueries.class, directory).stream(),
+                                system
+                                        .createLibraryCommand(AttestQueries.class, StreamsQueries.class, directory)
+                                        .stream(),
                                 Stream.of("application.id=" + applicationId, "job.query=" + query))
                         .toList());
         reader = deployment.openResults();
@@ -59,8 +61,8 @@ final class QueryRun implements AutoCloseable {
         producer = createProducer(Map.of("linger.ms", 100));
         generator.writeSideTable();
         producer.close();
-        producer = createProducer(
-                Map.of("linger.ms", 100, "transactional.id", "input-of-" + applicationId, "transaction.timeout.ms", 600_000));
+        producer = createProducer(Map.of(
+                "linger.ms", 100, "transactional.id", "input-of-" + applicationId, "transaction.timeout.ms", 600_000));
         producer.initTransactions();
         deployment.startWorker();
     }
@@ -73,7 +75,8 @@ final class QueryRun implements AutoCloseable {
         return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
-    private void sendEvent(Source source, @Nullable Integer partition, long timeMs, byte @Nullable [] key, byte[] value) {
+    private void sendEvent(
+            Source source, @Nullable Integer partition, long timeMs, byte @Nullable [] key, byte[] value) {
         // A failure surfaces in the commit, or as a missing result.
         var unused = producer.send(new ProducerRecord<>(source.getTopic(applicationId), partition, timeMs, key, value));
     }

@@ -84,7 +84,8 @@ public final class StreamsQueries {
                                 (auction, person) -> Map.entry(auction, person),
                                 Joined.with(LONGS, Auction.SERDE, Person.SERDE))
                         .filter((seller, match) -> match.getValue().isLocal())
-                        .map((seller, match) -> pair("" + match.getKey().id(), match.getValue().details()));
+                        .map((seller, match) ->
+                                pair("" + match.getKey().id(), match.getValue().details()));
             case Q4 ->
                 findWinners()
                         .groupBy((auction, offer) -> pair(offer.category(), offer), Grouped.with(LONGS, Offer.SERDE))
@@ -125,7 +126,8 @@ public final class StreamsQueries {
                         .join(
                                 readStream(Source.PERSONS, Person.SERDE),
                                 (auction, person) -> Map.entry(auction, person),
-                                JoinWindows.ofTimeDifferenceAndGrace(WINDOW, BACKLOG_GRACE).after(ZERO),
+                                JoinWindows.ofTimeDifferenceAndGrace(WINDOW, BACKLOG_GRACE)
+                                        .after(ZERO),
                                 StreamJoined.with(LONGS, Auction.SERDE, Person.SERDE))
                         .filter((seller, match) -> match.getKey().sharesWindow(match.getValue()))
                         .map((seller, match) -> pair("" + match.getKey().id(), "" + seller));
@@ -138,7 +140,8 @@ public final class StreamsQueries {
                         .count()
                         .toStream()
                         .map((session, count) -> pair(
-                                session.key() + "@" + session.window().start() + "-" + session.window().end(),
+                                session.key() + "@" + session.window().start() + "-"
+                                        + session.window().end(),
                                 count == null ? null : "" + count));
             case Q13 ->
                 readBids()

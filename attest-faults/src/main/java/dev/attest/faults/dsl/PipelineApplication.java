@@ -118,10 +118,16 @@ public final class PipelineApplication {
             case COUNT_TABLE_JOIN -> stream.join(name, builder.stream(rows).count("counts"), Functions::combineValues);
             case GLOBAL_JOIN ->
                 stream.join(
-                        name, builder.globalTable(rows), (key, value) -> Functions.selectKey(value), Functions::combineValues);
+                        name,
+                        builder.globalTable(rows),
+                        (key, value) -> Functions.selectKey(value),
+                        Functions::combineValues);
             case GLOBAL_LEFT_JOIN ->
                 stream.leftJoin(
-                        name, builder.globalTable(rows), (key, value) -> Functions.selectKey(value), Functions::combineValues);
+                        name,
+                        builder.globalTable(rows),
+                        (key, value) -> Functions.selectKey(value),
+                        Functions::combineValues);
             case TUMBLING -> sumWindows(stream.windowedBy(TimeWindows.ofSizeAndGrace(first, grace)), name);
             case HOPPING ->
                 sumWindows(

@@ -122,7 +122,13 @@ public final class PipelineGenerator {
             }
         }
         return new Pipeline(
-                taskCount, inputCounts, extractsTimestamps, isRightRepartitioned, List.copyOf(operations), inputs, endTimeMs);
+                taskCount,
+                inputCounts,
+                extractsTimestamps,
+                isRightRepartitioned,
+                List.copyOf(operations),
+                inputs,
+                endTimeMs);
     }
 
     /** Each time belongs to one partition, which can have further records with that or an earlier timestamp. */

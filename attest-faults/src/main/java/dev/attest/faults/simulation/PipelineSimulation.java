@@ -59,8 +59,11 @@ final class PipelineSimulation {
         }
         simulation.runFaults(environment.scenario().faults(), INPUT_PERIOD_MS + FINAL_PERIOD_MS);
 
-        long clockWaitMs = pipeline.getLastTimestampMs() - environment.scheduler().getEpochMs();
-        for (long waitMs = -Math.max(0, clockWaitMs); !workload.listMissingOutputs().isEmpty(); waitMs += POLL_INTERVAL_MS) {
+        long clockWaitMs =
+                pipeline.getLastTimestampMs() - environment.scheduler().getEpochMs();
+        for (long waitMs = -Math.max(0, clockWaitMs);
+                !workload.listMissingOutputs().isEmpty();
+                waitMs += POLL_INTERVAL_MS) {
             if (waitMs > PROGRESS_TIMEOUT_MS) {
                 throw new AssertionError("EveryResultAppears: the outputs lack "
                         + workload.listMissingOutputs().get(0) + "; the workers report "
@@ -80,7 +83,9 @@ final class PipelineSimulation {
         pipeline.inputCounts()
                 .values()
                 .forEach(count -> coverage.add(
-                        "input with " + (count < pipeline.taskCount() ? "fewer" : "no fewer") + " partitions than tasks", 1));
+                        "input with " + (count < pipeline.taskCount() ? "fewer" : "no fewer")
+                                + " partitions than tasks",
+                        1));
         return coverage;
     }
 

@@ -49,9 +49,18 @@ class DslExamplesIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
     private static final List<Topic<String, ?>> INPUTS = List.of(
-            CardVelocity.CARD_USES, CaptureMatching.AUTHORIZATIONS, CaptureMatching.CAPTURES, UserSessions.CLICKS, ExchangeRates.SALES, ExchangeRates.RATES);
-    private static final List<Topic<String, ?>> OUTPUTS =
-            List.of(CardVelocity.ALERTS, CardVelocity.LATE_USES, CaptureMatching.OUTCOMES, UserSessions.SESSIONS, ExchangeRates.EURO_SALES);
+            CardVelocity.CARD_USES,
+            CaptureMatching.AUTHORIZATIONS,
+            CaptureMatching.CAPTURES,
+            UserSessions.CLICKS,
+            ExchangeRates.SALES,
+            ExchangeRates.RATES);
+    private static final List<Topic<String, ?>> OUTPUTS = List.of(
+            CardVelocity.ALERTS,
+            CardVelocity.LATE_USES,
+            CaptureMatching.OUTCOMES,
+            UserSessions.SESSIONS,
+            ExchangeRates.EURO_SALES);
 
     @TempDir
     Path directory;
@@ -72,10 +81,14 @@ class DslExamplesIT {
         /** The arguments are the brokers and the state directory. */
         public static void main(String[] arguments) {
             Map<String, Application> applications = Map.of(
-                    "velocity", CardVelocity.createApplication(),
-                    "matching", CaptureMatching.createApplication(),
-                    "visits", UserSessions.createApplication(),
-"conversion", ExchangeRates.createApplication());
+                    "velocity",
+                    CardVelocity.createApplication(),
+                    "matching",
+                    CaptureMatching.createApplication(),
+                    "visits",
+                    UserSessions.createApplication(),
+                    "conversion",
+                    ExchangeRates.createApplication());
             applications.forEach((id, application) -> new Thread(() -> Attest.run(
                             application,
                             AttestConfig.of(Map.of(
@@ -96,7 +109,10 @@ class DslExamplesIT {
         try (LocalCluster cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests())) {
             Stream.concat(INPUTS.stream(), OUTPUTS.stream())
                     .forEach(topic -> ClusterAdmin.createTopic(
-                            cluster.getAdmin(), topic.name(), topic.equals(ExchangeRates.RATES) ? 1 : PARTITION_COUNT, Map.of("retention.ms", "-1")));
+                            cluster.getAdmin(),
+                            topic.name(),
+                            topic.equals(ExchangeRates.RATES) ? 1 : PARTITION_COUNT,
+                            Map.of("retention.ms", "-1")));
             String servers = cluster.getBootstrapServers();
             // A burst is a transaction, so that no partition is ahead of the others by hours of event time.
             try (var producer = new KafkaProducer<>(
@@ -141,7 +157,11 @@ class DslExamplesIT {
                 if (burst == BURSTS_PER_ROUND / 2) {
                     await().atMost(TIMEOUT).pollInSameThread().until(() -> {
                         List<String> lines = actual.subList(formerCount, readOutputs(consumer));
-                        return Stream.of(CardVelocity.ALERTS, CaptureMatching.OUTCOMES, UserSessions.SESSIONS, ExchangeRates.EURO_SALES)
+                        return Stream.of(
+                                        CardVelocity.ALERTS,
+                                        CaptureMatching.OUTCOMES,
+                                        UserSessions.SESSIONS,
+                                        ExchangeRates.EURO_SALES)
                                 .allMatch(topic -> lines.stream().anyMatch(line -> line.startsWith(topic.name())));
                     });
                 }

@@ -11,7 +11,8 @@ final class PipelineDriver {
 
     /** Sends all input with a few crashes in between, and returns the outputs' descriptions. */
     static List<String> runPipeline(Pipeline pipeline, long seed) {
-        TestDriver driver = new TestDriver(PipelineApplication.buildApplication(pipeline), pipeline.taskCount(), pipeline.inputCounts());
+        TestDriver driver = new TestDriver(
+                PipelineApplication.buildApplication(pipeline), pipeline.taskCount(), pipeline.inputCounts());
         // The partitions then wait for each other.
         driver.setWallClock(Instant.ofEpochMilli(pipeline.inputs().get(0).timestampMs() - 1));
         SplittableRandom random = new SplittableRandom(seed);

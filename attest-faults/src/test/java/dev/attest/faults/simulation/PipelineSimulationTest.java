@@ -18,7 +18,11 @@ class PipelineSimulationTest {
                 .isEmpty();
         assertThat(result.coverage().getCounts())
                 .containsEntry("pipelines that match their model", SEED_COUNT)
-                .containsKeys("crash with a running task", "fault: PROCESS_PAUSE", "input with fewer partitions than tasks", "input with no fewer partitions than tasks")
+                .containsKeys(
+                        "crash with a running task",
+                        "fault: PROCESS_PAUSE",
+                        "input with fewer partitions than tasks",
+                        "input with no fewer partitions than tasks")
                 .containsKeys(Stream.of(Operation.Kind.values())
                         .map(kind -> "pipeline with " + kind)
                         .toArray(String[]::new));
