@@ -18,6 +18,12 @@ public final class CommitCycle implements AutoCloseable {
     /** When Kafka is slow, input that arrives during the wait for it still joins the commit, for at most this time. */
     static final long MAX_WRITER_WAIT_MS = 500;
 
+    /** A commit that starts this long after its time, or half an interval if that is less, without its processing, has waited for its producer. */
+    private static final long LATE_COMMIT_MS = 15;
+
+    /** The wait for a deferred fetch and its processing ends after this time, or after one interval if that is more. */
+    private static final long MIN_INPUT_TIMEOUT_MS = 50;
+
     /** The states follow each other in this order. A seal starts the next cycle in one of them. */
     private enum State {
         /** After a late commit: the fetch waits for the next producer, so that slow brokers get fewer requests. */
@@ -228,8 +234,9 @@ public final class CommitCycle implements AutoCloseable {
         boolean wasFull = isFull();
         long nowMs = scheduling.getNowMs();
         long writerWaitMs = Math.max(0, nowMs - Math.max(commitAtMs, processingEndMs));
+        long cycleProcessingMs = processingMs;
         finishCycle(nowMs);
-        startCycle(nowMs);
+        startCycle(nowMs, cycleProcessingMs);
         if (!arrivals.getTasks().isEmpty()) {
             tasks.forEach(arrivals.getTasks()::remove);
         }
@@ -248,8 +255,8 @@ public final class CommitCycle implements AutoCloseable {
         lastSealMs = nowMs;
     }
 
-    private void startCycle(long nowMs) {
-        boolean isLate = isDeferred && nowMs - commitAtMs > FetchPolicy.MAX_DELAY_MS;
+    private void startCycle(long nowMs, long cycleProcessingMs) {
+        boolean isLate = isDeferred && nowMs - commitAtMs - cycleProcessingMs > Math.min(LATE_COMMIT_MS, intervalMs / 2);
         // The commit of a full buffer must not postpone a fetch that is still scheduled.
         isDeferred = nowMs >= fetchAtMs && fetchPolicy.permitsDeferral();
         commitAtMs = isDeferred ? Clock.computeNextTickMs(nowMs, intervalMs) : nowMs + intervalMs;
@@ -268,9 +275,9 @@ public final class CommitCycle implements AutoCloseable {
                 && (session.getProducers().pollNextWriter() || scheduling.hasReached(writerDeadlineMs));
     }
 
-    /** Returns whether no deferred input is left, or one commit interval has passed in the wait for it. */
+    /** Returns whether no deferred input is left, or the wait for it has timed out. */
     private boolean pollInput() {
-        if (state != State.SEALING && scheduling.hasReached(fetchAtMs + intervalMs)) {
+        if (state != State.SEALING && scheduling.hasReached(fetchAtMs + Math.max(MIN_INPUT_TIMEOUT_MS, intervalMs))) {
             // A silent broker must not delay every commit.
             fetchPolicy.suspendDeferral();
             fetchEndMs = isFetchPending() ? scheduling.getNowMs() : fetchEndMs;

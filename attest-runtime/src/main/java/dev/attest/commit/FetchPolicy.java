@@ -5,14 +5,13 @@ package dev.attest.commit;
  * but delays it by the processing time, so a busy thread fetches periodically ({@code journal/steady-cpu.md}).
  */
 final class FetchPolicy {
-    /** Periodic fetches delay a record by about as much. */
-    static final long MAX_DELAY_MS = 15;
+    /** Periodic fetches delay a record by up to as much, and each costs a millisecond of CPU time. */
+    private static final long MAX_DELAY_MS = 25;
 
     /** The average falls from here to the limit in about ten commits. */
-    private static final double SUSPENDED_DELAY_MS = 50;
+    private static final double SUSPENDED_DELAY_MS = 80;
 
     private static final double SMOOTHING_FACTOR = 0.125;
-    private static final long MIN_INTERVAL_MS = 50;
 
     /** Inputs are merged with each other as they arrive. */
     private static final long MAX_INTERVAL_MS = 250;
@@ -36,6 +35,6 @@ final class FetchPolicy {
     }
 
     boolean permitsDeferral() {
-        return averageDelayMs <= MAX_DELAY_MS && intervalMs >= MIN_INTERVAL_MS && intervalMs <= MAX_INTERVAL_MS;
+        return averageDelayMs <= MAX_DELAY_MS && intervalMs > 0 && intervalMs <= MAX_INTERVAL_MS;
     }
 }

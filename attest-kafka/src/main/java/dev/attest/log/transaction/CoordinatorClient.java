@@ -160,7 +160,7 @@ final class CoordinatorClient {
                         failure);
             }
             if (failure instanceof ConcurrentTransactionsException) {
-                retries.backOffSlowly();
+                retries.backOffSlowly(loop.getNowMs() - startMs);
             } else {
                 mayBeAppended = true;
                 coordinator = null;

@@ -20,10 +20,17 @@ final class MarkerPacer {
     private static final int PAUSE_PER_QUEUE_DELAY = 3;
 
     private double queueDelayMs;
+    private long marginMs = TOLERANCE_MS;
 
-    /** Returns the time from {@code commit} to the first attempt to begin again. A later one would hide a shrinking queue. */
-    long computeBeginDelayMs(Timings commit) {
-        return commit.produceMs() + TOLERANCE_MS + Math.max(0, Math.round(queueDelayMs / 2));
+    /**
+     * Returns the time from {@code commit} to the first attempt to begin again. A later one would hide a shrinking queue. A margin
+     * avoids refused attempts, but takes at most half of the time in which the producer is unused.
+     *
+     * @param idleMs how long the producer was ready before {@code commit}
+     */
+    long computeBeginDelayMs(Timings commit, long idleMs) {
+        marginMs = Math.min(TOLERANCE_MS, (marginMs + idleMs) / 2);
+        return commit.produceMs() + marginMs + Math.max(0, Math.round(queueDelayMs / 2));
     }
 
     /** Notes that the next transaction began {@code elapsedMs} after {@code commit}, and returns the pause before its use. */

@@ -226,7 +226,7 @@ public class ProducerWriter implements TransactionWriter {
                 && 20L * turnCount * getProducer().getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs)
                 && 4 * newPartitions.size() < previousOffsets.size()) {
             readiness = new CompletableFuture<>();
-            startTimer(pacer.computeBeginDelayMs(offsets.timings()), () -> beginEarly(offsets.timings()));
+            startTimer(pacer.computeBeginDelayMs(offsets.timings(), idleMs), () -> beginEarly(offsets.timings()));
         }
     }
 

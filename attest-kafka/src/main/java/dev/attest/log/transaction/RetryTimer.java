@@ -23,16 +23,16 @@ final class RetryTimer {
     }
 
     void backOff() {
-        startDelay(2 * delayMs);
+        startDelay(Math.max(initialDelayMs, 2 * delayMs));
     }
 
-    /** For a routine wait, whose end a doubled delay would overshoot by up to its whole length. */
-    void backOffSlowly() {
-        startDelay(delayMs + 1 + delayMs / 4);
+    /** For a routine wait that has lasted {@code elapsedMs}, whose end a doubled delay would overshoot by up to its whole length. */
+    void backOffSlowly(long elapsedMs) {
+        startDelay(Math.max(Math.min(initialDelayMs, elapsedMs), delayMs + 1 + delayMs / 4));
     }
 
     private void startDelay(long requestedMs) {
-        delayMs = Math.min(maxDelayMs, Math.max(initialDelayMs, requestedMs));
+        delayMs = Math.min(maxDelayMs, requestedMs);
         deadlineNanos = loop.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(delayMs);
     }
 

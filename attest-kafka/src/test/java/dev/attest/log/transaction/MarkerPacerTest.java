@@ -30,6 +30,14 @@ class MarkerPacerTest {
         assertThat(computePausesMs(6, 0)).endsWith(0L);
     }
 
+    @Test
+    void marginVanishesWhileCommitsWaitForTheProducerAndThenReturns() {
+        long idleDelayMs = pacer.computeBeginDelayMs(COMMIT, /* idleMs= */ 100);
+
+        assertThat(Stream.generate(() -> pacer.computeBeginDelayMs(COMMIT, /* idleMs= */ 0)).limit(5)).endsWith(COMMIT.produceMs());
+        assertThat(pacer.computeBeginDelayMs(COMMIT, /* idleMs= */ 100)).isEqualTo(idleDelayMs).isGreaterThan(COMMIT.produceMs());
+    }
+
     private List<Long> computePausesMs(int commitCount, long queueDelayMs) {
         return Stream.generate(() -> pacer.computePauseMs(COMMIT, REPLICATION_MS + queueDelayMs))
                 .limit(commitCount)
