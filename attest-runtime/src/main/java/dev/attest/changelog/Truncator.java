@@ -51,6 +51,11 @@ public final class Truncator {
     private long dueOffset;
     private long requestedOffset;
     private @Nullable CommitPoint observedCommit;
+
+    /** The last commit's attribute and its value, which change far less often than commits follow each other. */
+    private @Nullable String savedText;
+
+    private @Nullable TruncationSchedule savedSchedule;
     private long checkTicket = -1;
     private long scanTicket = -1;
     /** The due offset at the request of {@link #scanTicket}. */
@@ -137,12 +142,19 @@ public final class Truncator {
     public void saveSchedule(
             CommitHeader lastCommit, long brokerTimeMs, long workerTimeMs, Map<String, String> attributes) {
         long offset = Math.max(0, firstNeededOffset.applyAsLong(lastCommit));
-        TruncationSchedule schedule = TruncationSchedule.parseAttribute(lastCommit, attributeName);
-        if (schedule != null) {
+        String saved = lastCommit.progress().attributes().get(attributeName);
+        if (saved == null || !saved.equals(savedText)) {
+            savedSchedule = TruncationSchedule.parseAttribute(lastCommit, attributeName);
+            savedText = saved;
+        }
+        if (savedSchedule != null && saved != null) {
+            TruncationSchedule next = savedSchedule.advanceTo(offset, brokerTimeMs, workerTimeMs, delayMs);
             attributes.put(
                     attributeName,
-                    schedule.advanceTo(offset, brokerTimeMs, workerTimeMs, delayMs)
-                            .formatAttribute());
+                    next.sampleTimeMs() == savedSchedule.sampleTimeMs()
+                                    && next.sampledOffset() == savedSchedule.sampledOffset()
+                            ? saved
+                            : next.formatAttribute());
         } else if (offset > 0) {
             attributes.put(
                     attributeName, new TruncationSchedule(0, offset, brokerTimeMs, workerTimeMs).formatAttribute());

@@ -5,6 +5,7 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.Stall;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.store.JobPause;
 import dev.attest.store.SweepBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,11 @@ public final class CommitCycle implements AutoCloseable {
     /** The wait for a deferred fetch and its processing ends after this time, or after one interval if that is more. */
     private static final long MIN_INPUT_TIMEOUT_MS = 50;
 
+    /** After a seal, the producer's thread encodes and sends the batches in about this time. */
+    private static final long SEND_PAUSE_MS = 8;
+
+    private static final long MAX_PAUSE_MS = 60;
+
     /** The states follow each other in this order. A seal starts the next cycle in one of them. */
     private enum State {
         /** After a late commit: the fetch waits for the next producer, so that slow brokers get fewer requests. */
@@ -39,7 +45,9 @@ public final class CommitCycle implements AutoCloseable {
     private final SessionManager sessions;
     private final LogReader inputReader;
     private final Scheduling scheduling;
+    private final Clock clock;
     private final long intervalMs;
+    private final JobPause jobPause;
     private final CommitTrace trace;
     private final Committer committer;
     private final FetchPolicy fetchPolicy;
@@ -53,6 +61,7 @@ public final class CommitCycle implements AutoCloseable {
     private long writerDeadlineMs;
     private long fetchAtMs;
     private long fetchEndMs;
+    private long pauseEndMs = Long.MIN_VALUE;
     private long processingEndMs;
     private long stepStartMs;
     private long processingMs;
@@ -63,10 +72,13 @@ public final class CommitCycle implements AutoCloseable {
             WorkerSettings settings,
             Scheduling scheduling,
             Clock clock,
-            CommitListener listener) {
+            CommitListener listener,
+            JobPause jobPause) {
+        this.jobPause = jobPause;
         this.sessions = sessions;
         this.inputReader = inputReader;
         this.scheduling = scheduling;
+        this.clock = clock;
         intervalMs = settings.commitIntervalMs();
         trace = new CommitTrace(clock, listener);
         committer = new Committer(sessions, settings, scheduling, clock, listener, trace);
@@ -163,6 +175,11 @@ public final class CommitCycle implements AutoCloseable {
         if (isFetchPending() && fetch.isDone()) {
             state = State.PROCESSING;
             fetchEndMs = stepStartMs;
+            // Background jobs keep at least a third of each interval.
+            pauseEndMs = fetchPolicy.permitsDeferral()
+                    ? stepStartMs + Math.min(MAX_PAUSE_MS, 2 * intervalMs / 3)
+                    : stepStartMs;
+            jobPause.pauseJobs(pauseEndMs - stepStartMs);
         }
     }
 
@@ -176,6 +193,9 @@ public final class CommitCycle implements AutoCloseable {
             processingMs += scheduling.getNowMs() - stepStartMs;
         } else if (state == State.PROCESSING) {
             finishInput();
+            if (committer.getStagedTasks().isEmpty()) {
+                jobPause.pauseJobs(0);
+            }
             if (!fetchPolicy.permitsDeferral()) {
                 // A task may wait in pollDeferredInput.
                 scheduling.scheduleStep(0);
@@ -241,8 +261,16 @@ public final class CommitCycle implements AutoCloseable {
             tasks.forEach(arrivals.getTasks()::remove);
         }
         boolean hasStarted = committer.startTransaction(tasks, session, /* isSpare= */ false, writerWaitMs);
+        shortenPause();
         // A task that waits for its seal has resumed the fetches.
         return wasFull || !hasStarted || !isDeferred;
+    }
+
+    private void shortenPause() {
+        long nowMs = clock.getMonotonicMs();
+        if (nowMs + SEND_PAUSE_MS < pauseEndMs) {
+            jobPause.pauseJobs(SEND_PAUSE_MS);
+        }
     }
 
     private void finishCycle(long nowMs) {
@@ -256,7 +284,8 @@ public final class CommitCycle implements AutoCloseable {
     }
 
     private void startCycle(long nowMs, long cycleProcessingMs) {
-        boolean isLate = isDeferred && nowMs - commitAtMs - cycleProcessingMs > Math.min(LATE_COMMIT_MS, intervalMs / 2);
+        boolean isLate =
+                isDeferred && nowMs - commitAtMs - cycleProcessingMs > Math.min(LATE_COMMIT_MS, intervalMs / 2);
         // The commit of a full buffer must not postpone a fetch that is still scheduled.
         isDeferred = nowMs >= fetchAtMs && fetchPolicy.permitsDeferral();
         commitAtMs = isDeferred ? Clock.computeNextTickMs(nowMs, intervalMs) : nowMs + intervalMs;

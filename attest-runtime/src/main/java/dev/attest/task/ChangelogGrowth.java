@@ -7,8 +7,6 @@ import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -29,7 +27,8 @@ final class ChangelogGrowth {
     private final TaskStore store;
     private final WorkerContext context;
     private final List<Truncator> truncators;
-    private final List<StoreDefinition> sets;
+    private final List<String> timeAttributes;
+    private final long minWindowSeconds;
 
     /** Names the rebuild start and the earliest own time of a set, or 0 in a replay. Empty if neither applies. */
     private String prefix = "";
@@ -42,9 +41,12 @@ final class ChangelogGrowth {
         this.context = context;
         truncators = Truncator.createAll(
                 context.program().getTopics(), partition, context.settings().truncationDelayMs());
-        sets = context.program().getStores().stream()
+        List<StoreDefinition> sets = context.program().getStores().stream()
                 .filter(definition -> definition.kind() == StoreDefinition.Kind.WINDOWED_SET)
                 .toList();
+        timeAttributes = sets.stream().map(set -> "time:" + set.name()).toList();
+        minWindowSeconds =
+                sets.stream().mapToLong(StoreDefinition::windowSeconds).min().orElse(Long.MAX_VALUE);
         recordCommit(0);
     }
 
@@ -67,21 +69,21 @@ final class ChangelogGrowth {
     }
 
     private String formatPrefix(CommitHeader commit) {
-        return sets.stream()
-                .map(set -> commit.progress().attributes().get("time:" + set.name()))
-                .filter(Objects::nonNull)
-                .map(Long::valueOf)
-                .min(Long::compare)
-                .or(() -> Optional.of(0L).filter(unused -> isReplaying(commit)))
-                .map(timeMs -> "1;" + commit.rebuildStart().sequence() + ";" + timeMs + ";")
-                .orElse("");
+        long minTimeMs = Long.MAX_VALUE;
+        for (String name : timeAttributes) {
+            String time = commit.progress().attributes().get(name);
+            minTimeMs = time == null ? minTimeMs : Math.min(minTimeMs, Long.parseLong(time));
+        }
+        return minTimeMs == Long.MAX_VALUE && !isReplaying(commit)
+                ? ""
+                : "1;" + commit.rebuildStart().sequence() + ";" + (minTimeMs == Long.MAX_VALUE ? 0 : minTimeMs) + ";";
     }
 
     /** Returns whether stream time trails the brokers' clock by more than the window of a set. */
     private boolean isReplaying(CommitHeader commit) {
         long lagMs = context.queries().getBrokerClock().estimateTimeMs().orElse(0)
                 - commit.progress().streamTimeMs();
-        return sets.stream().anyMatch(set -> lagMs / 1_000 > set.windowSeconds());
+        return lagMs / 1_000 > minWindowSeconds;
     }
 
     boolean isRewriteDue() {

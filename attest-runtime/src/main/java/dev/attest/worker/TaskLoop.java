@@ -66,7 +66,14 @@ final class TaskLoop extends Loop {
         SessionManager sessions = new SessionManager(context.log(), this, random);
         ownerMemory = CommitMemory.createForOwners(context.directory()::isMemtableMemoryExhausted);
         standbyMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
-        cycle = new CommitCycle(sessions, inputReader, context.settings(), this, context.clock(), context.listener());
+        cycle = new CommitCycle(
+                sessions,
+                inputReader,
+                context.settings(),
+                this,
+                context.clock(),
+                context.listener(),
+                context.directory().createJobPause());
         scheduler = new TaskScheduler(this, this::updateTime, cycle::isFull);
     }
 

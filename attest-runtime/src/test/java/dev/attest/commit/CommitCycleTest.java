@@ -94,7 +94,7 @@ class CommitCycleTest {
     @Test
     void busyThreadReturnsToPeriodicFetchesUntilItsLoadFalls() {
         runUntilDeferred();
-        thread.processingMs = 20;
+        thread.processingMs = 30;
         thread.runSteps(2_000);
         assertThat(thread.runSteps(10_000)).isNotEmpty().allMatch(seal -> seal.fetchCount() == 0);
         thread.processingMs = 0;

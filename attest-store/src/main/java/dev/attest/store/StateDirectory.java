@@ -55,6 +55,9 @@ public interface StateDirectory extends AutoCloseable {
     /** Returns a number that grows while checkpoints complete, and stops growing if one of them hangs. */
     long getCheckpointProgress();
 
+    /** Each processing thread calls it once. */
+    JobPause createJobPause();
+
     /** Returns the bytes that can still be written to the directory's file system. */
     long getFreeBytes();
 

@@ -156,7 +156,8 @@ class ClaimRenewalTest {
                     public void onCommitPhase(CommitPhase phase, long durationMs) {
                         hasCommitted = true;
                     }
-                });
+                },
+                durationMs -> {});
         boolean isReleasing;
         boolean hasCommitted;
 

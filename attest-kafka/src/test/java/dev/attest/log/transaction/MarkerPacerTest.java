@@ -34,8 +34,12 @@ class MarkerPacerTest {
     void marginVanishesWhileCommitsWaitForTheProducerAndThenReturns() {
         long idleDelayMs = pacer.computeBeginDelayMs(COMMIT, /* idleMs= */ 100);
 
-        assertThat(Stream.generate(() -> pacer.computeBeginDelayMs(COMMIT, /* idleMs= */ 0)).limit(5)).endsWith(COMMIT.produceMs());
-        assertThat(pacer.computeBeginDelayMs(COMMIT, /* idleMs= */ 100)).isEqualTo(idleDelayMs).isGreaterThan(COMMIT.produceMs());
+        assertThat(Stream.generate(() -> pacer.computeBeginDelayMs(COMMIT, /* idleMs= */ 0))
+                        .limit(5))
+                .endsWith(COMMIT.produceMs());
+        assertThat(pacer.computeBeginDelayMs(COMMIT, /* idleMs= */ 100))
+                .isEqualTo(idleDelayMs)
+                .isGreaterThan(COMMIT.produceMs());
     }
 
     private List<Long> computePausesMs(int commitCount, long queueDelayMs) {

@@ -22,6 +22,7 @@ final class BackgroundJob implements Runnable, JobContext {
     private volatile boolean isCancelled;
     private volatile boolean isDone;
     private volatile Runnable yieldAction = () -> {};
+    private volatile Runnable pauseAction = () -> {};
     private volatile Runnable doneAction = () -> {};
 
     BackgroundJob(TaskDirectory directory, long seed, Consumer<JobContext> work) {
@@ -95,6 +96,7 @@ final class BackgroundJob implements Runnable, JobContext {
 
     @Override
     public void checkCancelled() {
+        pauseAction.run();
         if (isCancelled) {
             throw new CancellationException("the store was closed");
         }
@@ -103,6 +105,11 @@ final class BackgroundJob implements Runnable, JobContext {
     /** {@code action} runs on the job's thread, after {@link #isDone} has become true. */
     void setDoneAction(Runnable action) {
         doneAction = action;
+    }
+
+    /** {@code action} precedes each check for a cancellation, and can block. */
+    void setPauseAction(Runnable action) {
+        pauseAction = action;
     }
 
     void setYieldAction(Runnable action) {

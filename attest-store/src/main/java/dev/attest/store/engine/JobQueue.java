@@ -1,5 +1,6 @@
 package dev.attest.store.engine;
 
+import dev.attest.store.JobPause;
 import dev.attest.store.StoreOptions;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -29,6 +30,11 @@ final class JobQueue {
         MERGE,
         SCRUB;
 
+        /** No task waits for these, unless its input is a backlog. */
+        boolean isPausable() {
+            return this == CHECKPOINT || this == MERGE || this == SCRUB;
+        }
+
         /** Together these leave a thread for the other priorities. */
         boolean isDeferrable() {
             return compareTo(DEFERRED_LOAD) >= 0;
@@ -48,6 +54,7 @@ final class JobQueue {
     private final Executor executor;
     private final TrackingExecutor trackingExecutor;
     private final List<Lane> lanes;
+    private final JobPauses pauses = new JobPauses(Runtime.getRuntime().availableProcessors());
     private final int maxDeferrableCount;
     private final int maxNonCheckpointCount;
     private int nonCheckpointCount;
@@ -83,6 +90,10 @@ final class JobQueue {
     /** Returns a number that grows unless a checkpoint or an owner's load hangs. */
     long getCheckpointProgress() {
         return trackingExecutor.getFinishedPrefixLength();
+    }
+
+    JobPause createPause() {
+        return pauses.createPause();
     }
 
     void submitJob(BackgroundJob job, Priority priority, long costBytes) {
@@ -135,6 +146,10 @@ final class JobQueue {
             Entry started = entry;
             boolean isTracked = entry.priority() == Priority.CHECKPOINT || entry.priority() == Priority.OWNER_LOAD;
             (isTracked ? trackingExecutor : executor).execute(() -> {
+                if (started.priority().isPausable()) {
+                    started.job().setPauseAction(pauses::waitForCore);
+                    pauses.waitForCore();
+                }
                 started.job().run();
                 addRunningCount(started.priority(), -1);
                 startJobs();

@@ -3,6 +3,7 @@ package dev.attest.store.engine;
 import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
+import dev.attest.store.JobPause;
 import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreException;
@@ -70,6 +71,11 @@ public final class LockedStateDirectory implements StateDirectory {
     @Override
     public UUID getDirectoryId() {
         return directoryId;
+    }
+
+    @Override
+    public JobPause createJobPause() {
+        return shared.jobs().createPause();
     }
 
     @Override
