@@ -40,18 +40,15 @@ final class ResultCheck {
                         .orElse(List.of()));
         TakeoverPlanner.Takeover takeover =
                 groupOffsets == null ? planWithoutGroup(positions) : planWithGroup(positions, groupOffsets);
-        if (takeover.resultOffsets().isEmpty()) {
-            review.checkRisk(
-                    Risk.REPEATED_RESULTS,
-                    () -> describeRepeats(positions, groupOffsets == null ? startOffsets : groupOffsets));
-        }
+        long[] firstOffsets = input.fillOffsets(takeover.resultOffsets(), groupOffsets == null ? startOffsets : groupOffsets);
+        review.checkRisk(Risk.REPEATED_RESULTS, () -> describeRepeats(positions, firstOffsets));
         review.requireAcceptance();
         review.checkTasks(Risk.DIFFERENT_RESULTS, takeover::lostPayments);
         review.requireEqualResults();
         return takeover;
     }
 
-    /** Finds results from {@code offsets} on in the own output, whose writer no backup, group or application names. */
+    /** Finds results from {@code offsets} on in the own output: those of an unknown writer, or those after a gap. */
     private Optional<String> describeRepeats(List<SnapshotPosition> positions, long[] offsets) {
         String output = predecessors.getOwnOutput();
         ResultScan scan = new ResultScan(input, positions, offsets);

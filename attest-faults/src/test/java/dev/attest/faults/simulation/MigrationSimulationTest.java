@@ -149,6 +149,21 @@ class MigrationSimulationTest {
     }
 
     @Test
+    void restoreBeforeAnIncompleteSeriesOfResultsNeedsAnAcceptance() {
+        Job old = startOldJob(1);
+        Path positions = old.exportState();
+        fixture.sendPayments("input", 20);
+        fixture.assertResults("output", result -> true);
+        var output = fixture.listPartitions("output").get(0);
+        output.deleteBefore(output.getOffsets().end() - 10);
+        Job next = fixture.new Job("new", "input", "output", 1, true);
+        next.importBackup(positions);
+
+        assertThatThrownBy(() -> fixture.runCommand(createCutover(createRequest(next, positions, null), false)))
+                .hasMessageContainingAll("already has results", "--repeat-results");
+    }
+
+    @Test
     void cutoverOfOneTaskIsRepeatedAfterARecoveryHasMovedTheStartOfAnother() {
         Job job = fixture.new Job("new", "input", "output", 2, true);
         var cutover = createCutover(createRequest(job, writeEndPositions(), List.of()), false);
