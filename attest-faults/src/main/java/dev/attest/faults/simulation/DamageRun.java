@@ -277,7 +277,7 @@ final class DamageRun {
                     && areAllTasksRunning()
                     && fleet.hasStall(Stall.Cause.HANDOVER)) {
                 hasRepeatedCutover = true;
-                migration.repeatCutover();
+                migration.repeatCutover(history);
             } else if (nowMs - startMs > OUTCOME_TIMEOUT_MS / 2) {
                 if (fleet.hasStall(Stall.Cause.FENCE_PENDING)) {
                     operator.restartCoordinator();

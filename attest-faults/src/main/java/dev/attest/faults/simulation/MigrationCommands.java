@@ -1,5 +1,9 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.execution.HandoverState;
+import dev.attest.store.CommitPoint;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
@@ -119,13 +123,20 @@ final class MigrationCommands {
     }
 
     /** Starts the tasks that have lost their cut-over with their state at the first retained input, and accepts each plan. */
-    void repeatCutover() {
+    void repeatCutover(History history) {
         List<String> lines = new ArrayList<>(List.of("partition,next_offset"));
         environment.cluster().listPartitions().stream()
                 .filter(input -> input.getName().topic().equals(PaymentsWorkload.INPUT_TOPIC))
                 .forEach(input -> lines.add(
-                        input.getName().partition() + "," + input.getOffsets().start()));
+                        input.getName().partition() + "," + findStartOffset(history, input)));
         useFile("/positions.csv", lines, this::repeatCutover);
+    }
+
+    /** A task whose cut-over is unfinished accepts only the start that it has, which the command's refusal names. */
+    private static long findStartOffset(History history, SimulatedPartition input) {
+        CommitPoint last = history.getLastCommit(input.getName().partition());
+        HandoverState handover = last == null ? HandoverState.HELD : HandoverState.fromProgress(last.header().progress(), input.getName().topic());
+        return handover.isFinal() || handover.equals(HandoverState.HELD) ? input.getOffsets().start() : handover.startOffset();
     }
 
     private void repeatCutover(Path positions, Path directory) {

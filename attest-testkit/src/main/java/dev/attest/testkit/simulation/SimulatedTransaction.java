@@ -1,5 +1,7 @@
 package dev.attest.testkit.simulation;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
 import dev.attest.log.TransactionId;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +26,8 @@ public final class SimulatedTransaction {
 
     /** The records that the cluster's listener has not seen. */
     private List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+
+    private final Map<ProducerRecord<byte[], byte[]>, ConsumerRecord<byte[], byte[]>> appendedRecords = new IdentityHashMap<>();
 
     private boolean isOpen = true;
     private boolean isAbandoned;
@@ -67,6 +71,11 @@ public final class SimulatedTransaction {
             throw new IllegalStateException("the transaction is decided");
         }
         ConsumerRecord<byte[], byte[]> appended = partition.append(record, id);
+        // A retry appends a batch again if the partition has lost it.
+        ConsumerRecord<byte[], byte[]> lost = appendedRecords.put(record, appended);
+        if (lost != null && !lost.leaderEpoch().equals(appended.leaderEpoch())) {
+            records.remove(lost);
+        }
         records.add(appended);
         return appended.offset();
     }
