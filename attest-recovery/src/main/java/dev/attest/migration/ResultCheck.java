@@ -40,7 +40,8 @@ final class ResultCheck {
                         .orElse(List.of()));
         TakeoverPlanner.Takeover takeover =
                 groupOffsets == null ? planWithoutGroup(positions) : planWithGroup(positions, groupOffsets);
-        long[] firstOffsets = input.fillOffsets(takeover.resultOffsets(), groupOffsets == null ? startOffsets : groupOffsets);
+        long[] firstOffsets =
+                input.fillOffsets(takeover.resultOffsets(), groupOffsets == null ? startOffsets : groupOffsets);
         review.checkRisk(Risk.REPEATED_RESULTS, () -> describeRepeats(positions, firstOffsets));
         review.requireAcceptance();
         review.checkTasks(Risk.DIFFERENT_RESULTS, takeover::lostPayments);

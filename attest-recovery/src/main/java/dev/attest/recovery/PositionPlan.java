@@ -336,6 +336,7 @@ final class PositionPlan {
         InputPosition position = imports.findLostPosition(progress, true);
         InputPosition unread = position == null ? null : InputProbe.findFirstUnread(log, imports.partition(), position);
         if (unread != null) {
+            checkDeletedReplacement(imports.partition(), unread);
             progress = InputMoves.movePosition(progress, imports.partition().topic(), partition, unread, false, policy);
         }
     }
@@ -385,6 +386,7 @@ final class PositionPlan {
             return;
         }
         long position = FormerPositions.getOffset(progress, log.getName(input));
+        checkDeletedReplacement(input, unread);
         if (unread.offset() > position) {
             log.addImpliedLoss(new Loss(
                     selectUnreadKind(input),
@@ -426,6 +428,20 @@ final class PositionPlan {
                     offset,
                     policy.maySkip(),
                     finding + ". Pass --skip-results to leave out the records in between");
+        }
+    }
+
+    /** Only a divergence above the log start proves that all records which have replaced a lost tail are retained. */
+    private void checkDeletedReplacement(TopicPartition input, InputPosition unread) {
+        if (unread.offset() > 0
+                && unread.offset() < FormerPositions.getOffset(progress, log.getName(input))
+                && unread.offset() == InputProbe.getOffsets(log, input).start()) {
+            log.addImpliedLoss(new Loss(
+                    Loss.Kind.MISSING_RESULTS,
+                    partition,
+                    List.of(),
+                    input + " has lost its end, and Kafka has deleted its records before offset " + unread.offset()
+                            + ", which can include later ones that the task has not read"));
         }
     }
 

@@ -1,16 +1,16 @@
 package dev.attest.faults.simulation;
 
 import dev.attest.execution.HandoverState;
-import dev.attest.store.CommitPoint;
-import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.migration.Cluster;
 import dev.attest.migration.Cutover;
 import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Importer;
+import dev.attest.store.CommitPoint;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCrash;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -127,16 +127,20 @@ final class MigrationCommands {
         List<String> lines = new ArrayList<>(List.of("partition,next_offset"));
         environment.cluster().listPartitions().stream()
                 .filter(input -> input.getName().topic().equals(PaymentsWorkload.INPUT_TOPIC))
-                .forEach(input -> lines.add(
-                        input.getName().partition() + "," + findStartOffset(history, input)));
+                .forEach(input -> lines.add(input.getName().partition() + "," + findStartOffset(history, input)));
         useFile("/positions.csv", lines, this::repeatCutover);
     }
 
     /** A task whose cut-over is unfinished accepts only the start that it has, which the command's refusal names. */
     private static long findStartOffset(History history, SimulatedPartition input) {
         CommitPoint last = history.getLastCommit(input.getName().partition());
-        HandoverState handover = last == null ? HandoverState.HELD : HandoverState.fromProgress(last.header().progress(), input.getName().topic());
-        return handover.isFinal() || handover.equals(HandoverState.HELD) ? input.getOffsets().start() : handover.startOffset();
+        HandoverState handover = last == null
+                ? HandoverState.HELD
+                : HandoverState.fromProgress(
+                        last.header().progress(), input.getName().topic());
+        return handover.isFinal() || handover.equals(HandoverState.HELD)
+                ? input.getOffsets().start()
+                : handover.startOffset();
     }
 
     private void repeatCutover(Path positions, Path directory) {

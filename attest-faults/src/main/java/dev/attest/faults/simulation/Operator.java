@@ -58,10 +58,13 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         }
     }
 
-    /** An input can replace a lost payment by one with the same ID and another amount. Nothing else excuses a differing replay. */
+    /** An input can replace a lost payment by one with the same ID, which gets another result. Nothing else excuses a differing replay. */
     private void acceptDifferingReplays() {
         DamageProfile profile = environment.scenario().damage();
-        if (profile == null || !profile.hasDamage(new Damage(Damage.Operation.TRUNCATE, Damage.Target.INPUT)::equals)) {
+        if (profile == null
+                || !profile.hasDamage(damage -> damage.target() == Damage.Target.INPUT
+                        && (damage.operation() == Damage.Operation.TRUNCATE
+                                || damage.operation() == Damage.Operation.DELETE))) {
             return;
         }
         Map<Integer, ControlRecord.Halt> halts = environment.readHalts();

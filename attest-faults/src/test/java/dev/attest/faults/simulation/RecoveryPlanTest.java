@@ -445,6 +445,29 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         assertThat(acceptEveryPlan(Recovery::pinTopics)).extracting(Loss::kind).contains(Loss.Kind.UNVERIFIED_RESULTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiredRecordsThatReplacedALostTailArePrinted(boolean isImport) {
+        SimulatedPartition partition = environment.getPartition(isImport ? getImportTopic() : input, 0);
+        Consumer<String> appendRecord = id -> {
+            if (isImport) {
+                importId(id, streamTimeMs);
+            } else {
+                appendPayment(id, 1);
+            }
+        };
+        long endOffset = partition.getOffsets().end();
+        List.of("first", "second", "third").forEach(appendRecord);
+        runWorker();
+        partition.truncateTo(endOffset);
+        appendRecord.accept("unread");
+        partition.deleteBefore(endOffset + 1);
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .extracting(Loss::kind)
+                .contains(Loss.Kind.MISSING_RESULTS);
+    }
+
     @Test
     void rewindDoesNotPassTheRecreationOfTheOutput() {
         recreateTopic(output.getName().topic());
