@@ -27,6 +27,8 @@ Importing all results, with no replay, would be one mechanism fewer. But a total
 
 A record that the mirror has repeated, or copied from an aborted transaction, has no result, like a new one. What tells them apart is the producer ID of the batch: an exact mirror never writes a record with a result after one without.
 
+At first I used the producer IDs only for that alarm, and paired by content alone, since I took equal timestamps for rare. A model tester's producers wrote to both clusters in the same millisecond. A retry then took the result of its mirrored original, which raised the alarm with a perfect mirror. Worse, a rejection has no payment ID, so a valid payment of the same merchant and millisecond took it, and was skipped. The simulation had missed both because it gave every record a timestamp of its own. Pairs are now formed for one producer at a time, the known mirror first. A mirror cannot be recognised by one ID, because Kafka replaces it when its epochs run out.
+
 ## The state
 
 A reseed writes the state through the changelog, by one process. An *adoption* is one commit that names the snapshot and has its state digest. The hard part seemed to be that the manifest has another changelog's offsets and sequence numbers. But only the sweep state and the rebuild marks have any, and a transfer already distrusts both. So the loader rewrites the manifest as if it were a checkpoint of the adoption, and the ordinary receiver proves it.

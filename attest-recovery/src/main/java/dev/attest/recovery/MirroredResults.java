@@ -1,21 +1,17 @@
 package dev.attest.recovery;
 
 import dev.attest.execution.ReplayDigest;
-import dev.attest.log.BatchHeader;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +21,14 @@ import org.jspecify.annotations.Nullable;
  * missing or lie between those of other producers, and the task skips those records.
  */
 final class MirroredResults {
+    /** A mirror gets new producer IDs. Fewer records in the order of the results can be another producer's retries. */
+    private static final int NEW_MIRROR_RUN_LENGTH = 32;
+
     private final DamagedLog log;
     private final ResultFormat format;
     private final TopicPartition output;
     private final InputProgress snapshotProgress;
     private final Map<Integer, Long> minOffsetsByPartition = new HashMap<>();
-
-    /** The results to import that have no record yet, by {@link #selectKey}. */
-    private final Map<Object, List<RecordSummary>> unpairedResults = new HashMap<>();
-
     private final Map<TopicPartition, List<OffsetRange>> skippedRanges = new LinkedHashMap<>();
     private final List<Loss> losses = new ArrayList<>();
     private final boolean comparesTimestamps;
@@ -60,17 +55,25 @@ final class MirroredResults {
         this.format = format;
         this.snapshotProgress = snapshotProgress;
         this.output = output;
-        importedRange = new OffsetRange(outputRange.end(), outputRange.end());
+        importedRange = outputRange;
         var own = inputRanges.entrySet().iterator().next();
         replayEndOffset = own.getValue().start();
         comparesTimestamps = !hasAppendTimes(outputRange.start(), inputRanges);
+        Set<Long> ownMirrorIds = findMirrorIds(own.getKey(), own.getValue());
         // Nothing in a mirror orders the records of several partitions.
-        readResults(
-                outputRange,
-                own.getKey(),
-                inputRanges.size() == 1 ? own.getValue().end() : replayEndOffset);
-        inputRanges.forEach((input, range) ->
-                pairRecords(input, input.equals(own.getKey()) ? replayEndOffset : range.start(), range.end()));
+        if (inputRanges.size() == 1) {
+            extendReplay(own.getKey(), own.getValue().end(), ownMirrorIds);
+        }
+        Map<Integer, UnreplayedResults> resultsByPartition =
+                readImportedResults(own.getKey().topic());
+        inputRanges.forEach((input, range) -> {
+            UnreplayedResults results = resultsByPartition.get(input.partition());
+            if (results != null && input.equals(own.getKey())) {
+                pairRecords(input, new OffsetRange(replayEndOffset, range.end()), results, ownMirrorIds);
+            } else if (results != null) {
+                pairRecords(input, range, results, findMirrorIds(input, range));
+            }
+        });
         if (hasUnorderedResult) {
             addLoss(
                     Loss.Kind.REPEATED_RESULTS,
@@ -109,113 +112,101 @@ final class MirroredResults {
                 .orElse(null);
     }
 
-    private void readResults(OffsetRange outputRange, TopicPartition input, long inputEndOffset) {
-        try (RecordScanner results = new RecordScanner(log, output, outputRange.start(), outputRange.end());
+    /** The record before {@code range} is the snapshot's last one. */
+    private Set<Long> findMirrorIds(TopicPartition input, OffsetRange range) {
+        Set<Long> mirrorIds = new HashSet<>();
+        if (range.start() > InputProbe.getOffsets(log, input).start()) {
+            mirrorIds.add(new ProducerIds(log, input).findProducerId(range.start() - 1));
+        }
+        return mirrorIds;
+    }
+
+    /** Advances the replay's end while the mirror's records and the results have the same order. Adds to {@code mirrorIds}. */
+    private void extendReplay(TopicPartition input, long inputEndOffset, Set<Long> mirrorIds) {
+        ProducerIds producers = new ProducerIds(log, input);
+        ReplayDigest pendingDigest = digest;
+        long minOffset = getMinOffset(input);
+        long runProducerId = -1;
+        int runLength = 0;
+        try (RecordScanner results = new RecordScanner(log, output, importedRange.start(), importedRange.end());
                 RecordScanner inputs = new RecordScanner(log, input, replayEndOffset, inputEndOffset)) {
             while (results.advance()) {
                 RecordSummary result = TaskResults.parseResult(format, results.copyRecord());
                 if (result == null) {
                     continue;
+                } else if (result.isRemoved() || result.inputOffset() < minOffset || !inputs.advance()) {
+                    return;
                 }
-                checkOrder(new TopicPartition(input.topic(), result.inputPartition()), result);
-                if (importedCount == 0
-                        && !result.isRemoved()
-                        && !hasUnorderedResult
-                        && inputs.advance()
-                        && result.isResultOf(TaskResults.parseInput(format, inputs.copyRecord()), comparesTimestamps)) {
-                    digest = digest.addResult(inputs.getOffset(), Objects.requireNonNull(result.resultHash()));
-                    replayEndOffset = inputs.getOffset() + 1;
-                    continue;
-                }
-                if (importedCount++ == 0) {
-                    importedRange = new OffsetRange(results.getOffset(), outputRange.end());
-                }
-                unpairedResults
-                        .computeIfAbsent(selectKey(result, result.id()), key -> new ArrayList<>(1))
-                        .add(result);
-            }
-        }
-    }
-
-    private void checkOrder(TopicPartition input, RecordSummary result) {
-        Long minOffset = minOffsetsByPartition.put(input.partition(), result.inputOffset() + 1);
-        hasUnorderedResult |= result.inputOffset()
-                < (minOffset != null ? minOffset : FormerPositions.getOffset(snapshotProgress, log.getName(input)));
-    }
-
-    /** A rejection has no ID. */
-    private Object selectKey(RecordSummary record, @Nullable String id) {
-        return id != null ? id : comparesTimestamps ? (Object) record.timestampMs() : (Object) record.keyHash();
-    }
-
-    private void pairRecords(TopicPartition input, long startOffset, long endOffset) {
-        List<OffsetRange> ranges = new ArrayList<>();
-        // From the first record without a result on, whether each has one.
-        NavigableMap<Long, Boolean> pairingsByOffset = new TreeMap<>();
-        boolean extendsRange = false;
-        try (RecordScanner inputs = new RecordScanner(log, input, startOffset, endOffset)) {
-            while (!unpairedResults.isEmpty() && inputs.advance()) {
                 RecordSummary record = TaskResults.parseInput(format, inputs.copyRecord());
-                boolean isPaired = removeResult(input, record, record.id()) || removeResult(input, record, null);
-                if (isPaired) {
-                    long start = extendsRange ? ranges.remove(ranges.size() - 1).start() : inputs.getOffset();
-                    ranges.add(new OffsetRange(start, inputs.getOffset() + 1));
+                long producerId = producers.findProducerId(record.inputOffset());
+                if (!result.isResultOf(record, comparesTimestamps) || (runLength > 0 && producerId != runProducerId)) {
+                    return;
                 }
-                if (!isPaired || !pairingsByOffset.isEmpty()) {
-                    pairingsByOffset.put(inputs.getOffset(), isPaired);
+                pendingDigest =
+                        pendingDigest.addResult(record.inputOffset(), Objects.requireNonNull(result.resultHash()));
+                minOffset = result.inputOffset() + 1;
+                runProducerId = producerId;
+                if (++runLength >= NEW_MIRROR_RUN_LENGTH) {
+                    mirrorIds.add(producerId);
                 }
-                extendsRange = isPaired;
+                if (mirrorIds.contains(producerId)
+                        && (producerId >= 0 || result.isCertainResultOf(record, comparesTimestamps))) {
+                    runLength = 0;
+                    digest = pendingDigest;
+                    replayEndOffset = record.inputOffset() + 1;
+                    importedRange = new OffsetRange(results.getOffset() + 1, importedRange.end());
+                    minOffsetsByPartition.put(input.partition(), minOffset);
+                }
             }
         }
+    }
+
+    /** Returns the lowest input offset that the next result of {@code input} can name. */
+    private long getMinOffset(TopicPartition input) {
+        return minOffsetsByPartition.getOrDefault(
+                input.partition(), FormerPositions.getOffset(snapshotProgress, log.getName(input)));
+    }
+
+    private Map<Integer, UnreplayedResults> readImportedResults(String inputTopic) {
+        Map<Integer, UnreplayedResults> resultsByPartition = new HashMap<>();
+        try (RecordScanner results = new RecordScanner(log, output, importedRange.start(), importedRange.end())) {
+            while (results.advance()) {
+                RecordSummary result = TaskResults.parseResult(format, results.copyRecord());
+                if (result != null) {
+                    importedCount++;
+                    hasUnorderedResult |= result.inputOffset()
+                            < getMinOffset(new TopicPartition(inputTopic, result.inputPartition()));
+                    minOffsetsByPartition.put(result.inputPartition(), result.inputOffset() + 1);
+                    resultsByPartition
+                            .computeIfAbsent(
+                                    result.inputPartition(), partition -> new UnreplayedResults(comparesTimestamps))
+                            .addResult(result);
+                }
+            }
+        }
+        return resultsByPartition;
+    }
+
+    private void pairRecords(TopicPartition input, OffsetRange range, UnreplayedResults results, Set<Long> mirrorIds) {
+        ProducerIds producers = new ProducerIds(log, input);
+        try (RecordScanner inputs = new RecordScanner(log, input, range.start(), range.end())) {
+            while (inputs.advance()) {
+                results.addRecord(
+                        TaskResults.parseInput(format, inputs.copyRecord()),
+                        producers.findProducerId(inputs.getOffset()));
+            }
+        }
+        List<OffsetRange> ranges = results.pairRecords(mirrorIds);
         if (!ranges.isEmpty()) {
             skippedRanges.put(input, ranges);
-            checkProducers(
-                    input,
-                    pairingsByOffset.headMap(ranges.get(ranges.size() - 1).end(), false));
         }
-    }
-
-    private boolean removeResult(TopicPartition input, RecordSummary record, @Nullable String id) {
-        Object key = selectKey(record, id);
-        List<RecordSummary> candidates = unpairedResults.getOrDefault(key, List.of());
-        for (Iterator<RecordSummary> iterator = candidates.iterator(); iterator.hasNext(); ) {
-            RecordSummary result = iterator.next();
-            if (result.inputPartition() == input.partition() && result.isResultOf(record, comparesTimestamps)) {
-                iterator.remove();
-                if (candidates.isEmpty()) {
-                    unpairedResults.remove(key);
-                }
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** The results cover a prefix of the source's input, so an exact mirror writes no record with a result after one without. */
-    private void checkProducers(TopicPartition input, NavigableMap<Long, Boolean> pairingsByOffset) {
-        if (pairingsByOffset.isEmpty()) {
-            return;
-        }
-        Set<Long> unpairedProducerIds = new HashSet<>();
-        Iterator<BatchHeader> batches =
-                log.streamBatches(input, pairingsByOffset.firstKey()).iterator();
-        BatchHeader batch = batches.next();
-        for (var pairing : pairingsByOffset.entrySet()) {
-            while (batch.lastOffset() < pairing.getKey()) {
-                batch = batches.next();
-            }
-            if (!pairing.getValue()) {
-                unpairedProducerIds.add(batch.producerId());
-            } else if (unpairedProducerIds.contains(batch.producerId())) {
-                addLoss(
+        results.getSuspectOffset()
+                .ifPresent(offset -> addLoss(
                         Loss.Kind.UNVERIFIED_RESULTS,
-                        "the producer of offset " + pairing.getKey() + " of " + input
+                        "the producer of offset " + offset + " of " + input
                                 + " has written a record without a result before that"
                                 + " one, which has a result. If it is the mirror, it has repeated records, copied aborted ones or changed timestamps."
-                                + " The task would process those as new records");
-                return;
-            }
-        }
+                                + " The task would process those as new records"));
     }
 
     private void addLoss(Loss.Kind kind, String description) {

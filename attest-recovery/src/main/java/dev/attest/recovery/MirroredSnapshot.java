@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** One snapshot of another changelog, and what follows it in this cluster's topics. */
 final class MirroredSnapshot {
+    private static final long OPEN_TRANSACTION_NOTICE_MS = 3_000;
     private static final RecordTail EMPTY_PARTITION = new RecordTail(List.of(), 0, 0, RecordTail.NO_TIMESTAMP, false);
 
     private final DamagedLog log;
@@ -147,6 +148,14 @@ final class MirroredSnapshot {
             return Optional.empty();
         }
         OffsetRange retained = InputProbe.getOffsets(log, partition);
+        long noticeMs = log.getScheduling().getNowMs() + OPEN_TRANSACTION_NOTICE_MS;
+        log.waitUntil("the end of the open transactions in " + partition, () -> {
+            if (log.getScheduling().getNowMs() > noticeMs) {
+                log.printLine("Waiting for an open transaction in " + partition
+                        + ". That of a killed mirror ends at its transaction.timeout.ms");
+            }
+            return log.fetchStableOffset(partition) >= retained.end();
+        });
         OptionalLong offset = new TailSearch(log, partition, retained, tail).findEndOffset();
         return offset.stream()
                 .mapToObj(start -> new OffsetRange(start, retained.end()))

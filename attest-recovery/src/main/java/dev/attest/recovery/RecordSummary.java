@@ -29,6 +29,15 @@ record RecordSummary(
         return id != null && !isDuplicate;
     }
 
+    /** Like {@link #isResultOf}, but a rejection matches only an invalid value with its key and its timestamp. */
+    boolean isCertainResultOf(RecordSummary input, boolean comparesTimestamps) {
+        return isResultOf(input, comparesTimestamps)
+                && (id != null
+                        || (input.id == null
+                                && keyHash == input.keyHash
+                                && (!comparesTimestamps || timestampMs == input.timestampMs)));
+    }
+
     /** Compares the content, not the offsets. A result without an ID can have lost its key and its timestamp. */
     boolean isResultOf(RecordSummary input, boolean comparesTimestamps) {
         boolean hasTimestamp = !comparesTimestamps || timestampMs == input.timestampMs || input.timestampMs <= 0;

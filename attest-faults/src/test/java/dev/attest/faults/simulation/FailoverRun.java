@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.api.Partitioner;
 import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -15,12 +16,14 @@ import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** The steps of a failover between simulated {@link Region}s, with the settings that a seed selects. */
@@ -177,6 +180,7 @@ final class FailoverRun {
         for (TopicPartition partition : source.listMirroredPartitions()) {
             if (scheduler.drawChance(0.1)) {
                 mirror.abortCopy(partition);
+                mirror.replaceProducer(partition);
             } else {
                 mirror.copyRecords(partition, scheduler.drawLogUniform(maxCount));
             }
@@ -217,7 +221,10 @@ final class FailoverRun {
             sendPayments(source, scheduler.drawLogUniform(burstSize));
         }
         // The producers switch while the mirror still runs.
+        int sourceCount = ledger.getPaymentCount();
+        Set<Integer> switchedPartitions = new HashSet<>();
         for (long round = scheduler.getRandom().nextInt(5); round > 0; round--) {
+            sendCoincidentPayments(sourceCount, switchedPartitions);
             mirrorRandomly(maxCount);
             sendPayments(target, scheduler.drawLogUniform(20));
         }
@@ -232,6 +239,23 @@ final class FailoverRun {
         }
         checkTarget();
         bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
+    }
+
+    /** Nothing tells a producer whose first record equals an unmirrored one from the mirror, so a new payment comes first. */
+    private void sendCoincidentPayments(int sourceCount, Set<Integer> switchedPartitions) {
+        for (int count = 0; count < 6 && sourceCount > 0; count++) {
+            ProducerRecord<byte[], byte[]> payment = ledger.createPayment();
+            switchedPartitions.add(selectPartition(payment));
+            target.getCluster().append(payment);
+            payment = ledger.createCoincidentPayment(sourceCount - 1 - (int) scheduler.drawLogUniform(sourceCount - 1));
+            if (switchedPartitions.contains(selectPartition(payment))) {
+                target.getCluster().append(payment);
+            }
+        }
+    }
+
+    private int selectPartition(ProducerRecord<byte[], byte[]> payment) {
+        return Partitioner.MURMUR2.selectPartition(payment.key(), source.getTaskCount());
     }
 
     private long drawCrashPauseCount() {

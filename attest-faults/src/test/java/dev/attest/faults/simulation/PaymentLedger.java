@@ -53,13 +53,39 @@ public final class PaymentLedger {
                 scheduler.getRandom().nextLong(-100, 10_000),
                 timestampMs,
                 scheduler.drawChance(0.03));
+        return addPayment(payment);
+    }
+
+    /**
+     * Returns a payment with the merchant and the timestamp of the one with {@code number}. It is a retry if that one is valid,
+     * and else a new valid payment.
+     */
+    ProducerRecord<byte[], byte[]> createCoincidentPayment(int number) {
+        Payment original = payments.get(number);
+        return addPayment(new Payment(
+                original.merchant(),
+                original.isMalformed() ? "id" + payments.size() : original.id(),
+                original.amountMinor(),
+                original.timestampMs(),
+                false));
+    }
+
+    int getPaymentCount() {
+        return payments.size();
+    }
+
+    boolean isMalformed(int number) {
+        return payments.get(number).isMalformed();
+    }
+
+    private ProducerRecord<byte[], byte[]> addPayment(Payment payment) {
         payments.add(payment);
         String value = "{\"payment_id\":\"" + payment.id() + "\",\"amount_minor\":" + payment.amountMinor()
                 + (payment.isMalformed() ? "}" : ",\"currency\":\"eur\"}");
         return new ProducerRecord<>(
                 "payments",
                 null,
-                timestampMs,
+                payment.timestampMs(),
                 payment.merchant().getBytes(UTF_8),
                 value.getBytes(UTF_8),
                 List.of(new RecordHeader(

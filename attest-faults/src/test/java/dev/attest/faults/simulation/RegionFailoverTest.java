@@ -139,6 +139,39 @@ class RegionFailoverTest {
                 .anyMatch(line -> line.endsWith("a replay of 20 records, and 60 further mirrored results"));
     }
 
+    /** The other producer's first record has the position that the next result's record would have. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void recordOfAnotherProducerCanHaveTheTimestampOfAResult(boolean isRejection, boolean isMirroredLater) {
+        mirrorUpToSnapshot();
+        int firstNumber = run.ledger.getPaymentCount();
+        processWithoutSnapshot(200);
+        List<Integer> numbers = PaymentLedger.listNumbers(run.source.readRecords(Region.INPUT, 0)).stream()
+                .filter(number -> number >= firstNumber)
+                .toList();
+        int index = IntStream.range(1, 200)
+                .filter(candidate -> run.ledger.isMalformed(numbers.get(candidate)) == isRejection)
+                .findFirst()
+                .orElseThrow();
+        run.mirrorTopic(Region.OUTPUT, 200);
+        run.mirrorTopic(Region.INPUT, index);
+        run.target.getCluster().append(run.ledger.createCoincidentPayment(numbers.get(index)));
+        run.mirrorTopic(Region.INPUT, isMirroredLater ? 10 : 0);
+        failOver();
+    }
+
+    @Test
+    void replayContinuesAfterTheMirrorHasGotANewProducerId() {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.INPUT, 20);
+        run.mirror.replaceProducer(INPUT);
+        run.mirrorAll();
+        failOver();
+        assertThat(printedLines)
+                .anyMatch(line -> line.endsWith("a replay of 100 records, and 0 further mirrored results"));
+    }
+
     @Test
     void commandCanCrashInEveryWait() {
         mirrorUpToSnapshot();
@@ -372,13 +405,17 @@ class RegionFailoverTest {
                 .toList());
     }
 
-    @Test
-    void repeatedInputOfTheMirrorIsAPrintedLoss() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedInputOfTheMirrorIsAPrintedLoss(boolean hasNewProducer) {
         mirrorUpToSnapshot();
         long offset = getPartition(run.source, INPUT).getOffsets().end();
         processWithoutSnapshot(100);
         run.mirrorTopic(Region.INPUT, 50);
         run.mirror.rewindTo(INPUT, offset + 20);
+        if (hasNewProducer) {
+            run.mirror.replaceProducer(INPUT);
+        }
         run.mirrorAll();
         expectPlan(Loss.Kind.UNVERIFIED_RESULTS);
     }

@@ -11,12 +11,11 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Copies committed records to another cluster in transactions, as MirrorMaker 2 does with exactly-once delivery. */
 final class SimulatedMirror {
-    private static final long FIRST_PRODUCER_ID = 1L << 40;
-
     private final SimulatedCluster source;
     private final SimulatedCluster target;
     private final Map<TopicPartition, Long> offsets = new HashMap<>();
     private final Map<TopicPartition, Long> producerIds = new HashMap<>();
+    private long nextProducerId = 1L << 40;
 
     SimulatedMirror(SimulatedCluster source, SimulatedCluster target) {
         this.source = source;
@@ -41,6 +40,11 @@ final class SimulatedMirror {
         }
     }
 
+    /** Gives the mirror of {@code partition} a new producer ID, as the exhaustion of its epochs or a move to another task does. */
+    void replaceProducer(TopicPartition partition) {
+        producerIds.remove(partition);
+    }
+
     /** Copies the records from {@code offset} on again, as a mirror without exactly-once delivery does after a crash. */
     void rewindTo(TopicPartition partition, long offset) {
         offsets.put(partition, offset);
@@ -52,8 +56,8 @@ final class SimulatedMirror {
 
     /** The previous transaction has its markers. */
     private SimulatedTransaction writeRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records) {
-        SimulatedTransaction transaction = target.beginTransaction(
-                producerIds.computeIfAbsent(partition, key -> FIRST_PRODUCER_ID + producerIds.size()));
+        SimulatedTransaction transaction =
+                target.beginTransaction(producerIds.computeIfAbsent(partition, key -> nextProducerId++));
         records.forEach(record -> transaction.append(new ProducerRecord<>(
                 record.topic(),
                 record.partition(),
