@@ -16,6 +16,7 @@ import dev.attest.worker.Worker;
 import dev.attest.worker.WorkerStatus;
 import dev.attest.worker.WorkerThreads;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -157,6 +158,16 @@ public final class RunningWorker implements AutoCloseable {
                                 answer.inputOffsets(),
                                 query.valueSerde().deserializer().deserialize(query.name(), answer.value())))
                         .toList());
+    }
+
+    /**
+     * Deletes the entries of {@code subject} from the {@linkplain dev.attest.api.ApplicationBuilder#addErasure(dev.attest.api.KeyValueSpec,
+     * java.util.function.Function) erasable stores} of every task, after all input that precedes this call. The result has the tasks that had entries.
+     * It completes on a thread of the worker, once each task has committed the erasure and its tombstone is in the snapshot store, and so waits
+     * for a halted task. It fails with {@link IllegalStateException} below feature level 4, or if this worker stops first.
+     */
+    public CompletableFuture<Set<Integer>> eraseSubject(byte[] subject) {
+        return worker.eraseSubject(subject);
     }
 
     /** Returns a future that completes once the worker has stopped and released its resources. */

@@ -33,9 +33,10 @@ public record Application(
         List<QuerySpec<?, ?>> queries,
         @Nullable Duration maxIdleDelay,
         EventTimeSpec eventTime,
-        SortedMap<String, Setting> settings) {
+        SortedMap<String, Setting> settings,
+        StateLifecycle lifecycle) {
 
-    /** Describes an application without settings. */
+    /** Describes an application without settings or a {@link StateLifecycle}. */
     public Application(
             List<InputBinding<?, ?>> inputs,
             List<OutputBinding> outputs,
@@ -60,7 +61,8 @@ public record Application(
                 queries,
                 maxIdleDelay,
                 eventTime,
-                Collections.emptySortedMap());
+                Collections.emptySortedMap(),
+                StateLifecycle.NONE);
     }
 
     /** Describes an application with the {@linkplain EventTimeSpec#DEFAULT default} order. */

@@ -28,6 +28,7 @@ public final class ApplicationBuilder {
     private final List<Application.TimerBinding<?>> timers = new ArrayList<>();
     private final List<Application.WindowBinding<?, ?>> windows = new ArrayList<>();
     private final List<QuerySpec<?, ?>> queries = new ArrayList<>();
+    private final List<StateLifecycle.Erasure<?>> erasures = new ArrayList<>();
     private final Set<String> declarations = new HashSet<>();
     private final Map<Topic<?, ?>, List<Resource>> inputUses = new HashMap<>();
     private final Map<String, List<Resource>> handlerUses = new HashMap<>();
@@ -276,6 +277,31 @@ public final class ApplicationBuilder {
         return this;
     }
 
+    /**
+     * Makes {@link dev.attest.RunningWorker#eraseSubject} delete entries of {@code store}. Each task then reads all keys of such stores, and
+     * processes no record meanwhile. An application with a repartition stage is refused, because records in it would escape the erasure.
+     *
+     * @param toSubject gives the serialized ID of the person or account whose data an entry has, or null if it has none
+     */
+    public <K> ApplicationBuilder addErasure(KeyValueSpec<K, ?> store, Function<K, byte @Nullable []> toSubject) {
+        return addErasure(new StateLifecycle.Erasure<>(store, store.keySerde(), toSubject));
+    }
+
+    /** Like {@link #addErasure(KeyValueSpec, Function)}. An erased timer does not fire. */
+    public <K> ApplicationBuilder addErasure(TimerSpec<K> store, Function<K, byte @Nullable []> toSubject) {
+        return addErasure(new StateLifecycle.Erasure<>(store, store.keySerde(), toSubject));
+    }
+
+    /** Like {@link #addErasure(KeyValueSpec, Function)}. An erased window does not reach its handler. */
+    public <K> ApplicationBuilder addErasure(WindowSpec<K, ?> store, Function<K, byte @Nullable []> toSubject) {
+        return addErasure(new StateLifecycle.Erasure<>(store, store.keySerde(), toSubject));
+    }
+
+    private ApplicationBuilder addErasure(StateLifecycle.Erasure<?> erasure) {
+        erasures.add(erasure);
+        return this;
+    }
+
     /** Adds a query for {@link dev.attest.RunningWorker#runQuery}. */
     public ApplicationBuilder addQuery(QuerySpec<?, ?> spec) {
         addDeclaration("query " + spec.name());
@@ -327,9 +353,11 @@ public final class ApplicationBuilder {
                         Map.copyOf(feedbackDelays),
                         maxDelay,
                         requiresDeterminism),
-                Collections.unmodifiableSortedMap(new TreeMap<>(settings)));
+                Collections.unmodifiableSortedMap(new TreeMap<>(settings)),
+                new StateLifecycle(List.copyOf(erasures)));
         checkOrder(application);
         inputs.forEach(input -> checkPartitionCount(input, application));
+checkErasures(application);
         return application;
     }
 
@@ -344,6 +372,27 @@ public final class ApplicationBuilder {
                     "input " + input.topic().name() + " has any partition count, so its keys can be in"
                             + " any task. It cannot be a stage, materialized, PRIORITY or HELD, or have checkPartitioning()");
         }
+    }
+
+        
+
+    private void checkErasures(Application application) {
+        for (StateLifecycle.Erasure<?> erasure : erasures) {
+            if (!listStores().contains(erasure.store())) {
+                throw new IllegalArgumentException(
+                        "addErasure() names store " + erasure.store().name() + ", which is not declared");
+            }
+            if (inputs.stream().anyMatch(application::isStage)) {
+                throw new IllegalArgumentException("addErasure() needs an application without a repartition stage");
+            }
+        }
+    }
+
+    private List<StoreSpec> listStores() {
+        List<StoreSpec> specs = new ArrayList<>(stores);
+        timers.forEach(binding -> specs.add(binding.spec()));
+        windows.forEach(binding -> specs.add(binding.spec()));
+        return specs;
     }
 
     private void checkOrder(Application application) {

@@ -48,6 +48,12 @@ public interface TaskContext {
      */
     Handover getHandover(Topic<?, ?> input, int partition);
 
+    /**
+     * Returns whether an {@linkplain ApplicationBuilder#addErasure(KeyValueSpec, java.util.function.Function) erasure} has ever deleted entries of {@code
+     * subject} in this task. A processor can use it to ignore a repeated load of that data. It costs a SHA-256 and a lookup.
+     */
+    boolean isErased(byte[] subject);
+
     /** Returns the writer of an output or of a repartition stage. */
     <K, V> Output<K, V> getOutput(Topic<K, V> topic);
 

@@ -9,6 +9,7 @@ import dev.attest.cli.importer.ImportCommand;
 import dev.attest.cli.recover.RecoverCommand;
 import dev.attest.cli.recover.RestoreCommand;
 import dev.attest.cli.snapshot.SnapshotCommand;
+import dev.attest.cli.state.EraseCommand;
 import dev.attest.cli.state.GetCommand;
 import dev.attest.cli.state.InspectCommand;
 import dev.attest.cli.state.ResetCommand;
@@ -161,6 +162,7 @@ public final class Main {
                 RecoverCommand.class,
                 SnapshotCommand.class,
                 RestoreCommand.class,
+                EraseCommand.class,
                 UpgradeCommand.class,
                 ImportCommand.class,
                 ExportCommand.class,

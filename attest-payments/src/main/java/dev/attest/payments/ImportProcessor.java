@@ -69,7 +69,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         seenIds = task.getWindowedSet(seenIdsSpec);
         totals = task.getKeyValueStore(Payments.TOTALS);
         importedTotals = task.getKeyValueStore(Payments.IMPORTED_TOTALS);
-        hasTotal = TotalKeys.createMerchantTest(totals);
+        hasTotal = TotalKeys.createMerchantTest(totals).or(task::isErased);
         acceptedIds = new SeenIds(task, seenIdsSpec);
         openImports = new OpenImports(task);
     }
@@ -203,6 +203,10 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     }
 
     private void updateTotal(byte[] merchant, byte[] currency, UnaryOperator<ImportedTotal> update) {
+        if (task.isErased(merchant)) {
+            LOG.warn("Import batch at offset {}: ignoring a total of an erased merchant", batchOffset);
+            return;
+        }
         addMerchant(merchant);
         byte[] key = TotalKeys.encodeKey(merchant, currency);
         ImportedTotal previous = ImportedTotal.decodeValue(importedTotals.get(key));

@@ -42,7 +42,7 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         this.outputFactory = outputFactory;
         results = outputFactory.apply(task.getPartition());
         partitionCheck = task.getPartitionCheck();
-        hasTotal = TotalKeys.createMerchantTest(totals);
+        hasTotal = TotalKeys.createMerchantTest(totals).or(task::isErased);
         acceptedCount = task.getCounter(ResultCounters.ACCEPTED);
         duplicateCount = task.getCounter(ResultCounters.DUPLICATE);
         rejectedCount = task.getCounter(ResultCounters.REJECTED);

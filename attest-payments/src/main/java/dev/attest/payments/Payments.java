@@ -111,6 +111,9 @@ public final class Payments {
                         task -> new ImportProcessor(
                                 task, seenIds, partitioner, partition -> task.getHandover(payments, partition)))
                 .checkPartitioning(partitioner, TOTALS, TotalKeys::decodeMerchant, seenIds)
+                .addErasure(TOTALS, TotalKeys::decodeMerchant)
+                // The entries of the ledger have keys of one byte.
+                .addErasure(IMPORTED_TOTALS, key -> key.length == 1 ? null : TotalKeys.decodeMerchant(key))
                 .addQuery(TOTALS_QUERY)
                 .allowDryRuns()
                 .build();

@@ -143,6 +143,7 @@ public final class Restoration {
         long deadlineMs = scheduling.getNowMs() + timeout.toMillis();
         for (int round = 0; round < MAX_ROUND_COUNT; round++) {
             SnapshotSource source = new SnapshotSource(storeUri, store, listStoredTasks());
+            ErasureSteps.restoreTombstones(environment, store, source.tasks());
             recovery.restoreMirroredTasks(source, isSourceStopped);
             recovery.restoreTasks(source, scratchDirectory);
             if (waitForTasks(statusSource, deadlineMs)) {

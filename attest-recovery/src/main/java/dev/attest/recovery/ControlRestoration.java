@@ -83,7 +83,8 @@ final class ControlRestoration {
     static Stream<StoreDefinition> streamCommittedStores(DamagedLog log) {
         return IntStream.range(0, log.getSource().getPartitionCount())
                 .boxed()
-                .flatMap(partition -> listCommittedStores(log.getSource(), partition).stream());
+                .flatMap(partition -> listCommittedStores(log.getSource(), partition).stream())
+                .filter(store -> !store.isInternal());
     }
 
     /** An operator's commits of positions name no store. */

@@ -77,6 +77,9 @@ public final class ControlCodec {
     private static final int SNAPSHOT_REQUEST = 64;
     private static final int REPLACED_CHANGELOG = 65;
     private static final int INPUT_START = 66;
+    private static final int ERASURE_REQUEST = 67;
+    private static final int ERASURE_REPORT = 68;
+    private static final int COMMITTED_ERASURE = 69;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -104,6 +107,13 @@ public final class ControlCodec {
 
     private static final RecordCodec<ControlRecord.InputStart> INPUT_START_CODEC =
             new RecordCodec<>(ControlRecord.InputStart.class);
+
+    private static final RecordCodec<ControlRecord.ErasureRequest> ERASURE_REQUEST_CODEC =
+            new RecordCodec<>(ControlRecord.ErasureRequest.class);
+    private static final RecordCodec<ControlRecord.ErasureReport> ERASURE_REPORT_CODEC =
+            new RecordCodec<>(ControlRecord.ErasureReport.class);
+    private static final RecordCodec<ControlRecord.CommittedErasure> COMMITTED_ERASURE_CODEC =
+            new RecordCodec<>(ControlRecord.CommittedErasure.class);
 
     private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
 
@@ -140,6 +150,12 @@ public final class ControlCodec {
             key = "level-hold";
         } else if (record instanceof SnapshotRequest) {
             key = "snapshot-request";
+        } else if (record instanceof ControlRecord.ErasureRequest request) {
+            key = "erasure-request/" + request.erasure().id();
+        } else if (record instanceof ControlRecord.ErasureReport report) {
+            key = "erasure-report/" + report.partition();
+        } else if (record instanceof ControlRecord.CommittedErasure erasure) {
+            key = "erasure/" + erasure.partition() + "/" + erasure.tombstone().id();
         } else if (record instanceof ControlRecord.InputStart start) {
             key = "input-start/" + start.nonce();
         } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
@@ -224,6 +240,12 @@ public final class ControlCodec {
             writer.writeLong(LEVEL_HOLD);
         } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
             writer.writeLong(REPLACED_CHANGELOG).writeUuid(changelog.topicId());
+        } else if (record instanceof ControlRecord.ErasureRequest request) {
+            writer.writeLong(ERASURE_REQUEST).writeBytes(ERASURE_REQUEST_CODEC.encode(request));
+        } else if (record instanceof ControlRecord.ErasureReport report) {
+            writer.writeLong(ERASURE_REPORT).writeBytes(ERASURE_REPORT_CODEC.encode(report));
+        } else if (record instanceof ControlRecord.CommittedErasure erasure) {
+            writer.writeLong(COMMITTED_ERASURE).writeBytes(COMMITTED_ERASURE_CODEC.encode(erasure));
         } else if (record instanceof ControlRecord.InputStart start) {
             writer.writeLong(INPUT_START).writeBytes(INPUT_START_CODEC.encode(start));
         } else if (record instanceof SnapshotRequest request) {
@@ -344,7 +366,7 @@ public final class ControlCodec {
                 && type != CONFIRMED_POSITION
                 && type != SNAPSHOT_REQUEST
                 && type != REPLACED_CHANGELOG
-                && type != INPUT_START
+                && (type < INPUT_START || type > COMMITTED_ERASURE)
                 && type != COMMIT_SUPPLEMENT
                 && type != TASK_PRODUCERS
                 && type != SHARED_OUTPUT
@@ -384,6 +406,9 @@ public final class ControlCodec {
             case LEVEL_HOLD -> new LevelHold();
             case REPLACED_CHANGELOG -> new ControlRecord.ReplacedChangelog(reader.readUuid());
             case INPUT_START -> INPUT_START_CODEC.decode(reader.readBytes());
+            case ERASURE_REQUEST -> ERASURE_REQUEST_CODEC.decode(reader.readBytes());
+            case ERASURE_REPORT -> ERASURE_REPORT_CODEC.decode(reader.readBytes());
+            case COMMITTED_ERASURE -> COMMITTED_ERASURE_CODEC.decode(reader.readBytes());
             case SNAPSHOT_REQUEST -> SNAPSHOT_REQUEST_CODEC.decode(reader.readBytes());
             case COMMIT_SUPPLEMENT ->
                 new CommitSupplement(

@@ -294,6 +294,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public Erasures getErasures() {
+        return visible.getErasures();
+    }
+
+    @Override
     public Roster getRoster() {
         return visible.getRoster();
     }

@@ -2,6 +2,7 @@ package dev.attest.control;
 
 import dev.attest.api.Partitioner;
 import dev.attest.log.OffsetRange;
+import dev.attest.program.Erasure;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.store.CommitHash;
@@ -252,6 +253,15 @@ public sealed interface ControlRecord {
      * @param partitions by partition: the offsets of the lookback, which ends at the start. It is empty for the oldest records
      */
     record InputStart(UUID nonce, String topic, UUID topicId, List<OffsetRange> partitions) implements ControlRecord {}
+
+    /** Asks every task to apply {@code erasure}. Its writer appends the tombstone of this record once all have reported it. */
+    record ErasureRequest(Erasure erasure) implements ControlRecord {}
+
+    /** The live requests that a task has committed. It follows the {@link CommittedErasure} of each. */
+    record ErasureReport(int partition, List<UUID> requestIds) implements ControlRecord {}
+
+    /** Has the positions at which a task has deleted entries, so that a replay deletes them there too. It stays for ever. */
+    record CommittedErasure(int partition, Erasure tombstone) implements ControlRecord {}
 
     /** A record of another release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}

@@ -48,6 +48,7 @@ public final class ControlState implements ControlView {
     private final Map<Integer, ControlRecord.ConfirmedPosition> confirmedPositions = new ConcurrentHashMap<>();
     private final Set<UUID> replacedChangelogs = ConcurrentHashMap.newKeySet();
     private final Roster roster = new Roster();
+    private final Erasures erasures = new Erasures();
     private final InputStarts inputStarts = new InputStarts();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -234,6 +235,12 @@ public final class ControlState implements ControlView {
             }
         } else if (record instanceof ControlRecord.InputStart start) {
             inputStarts.applyRecord(start);
+        } else if (record instanceof ControlRecord.ErasureRequest request) {
+            erasures.applyRequest(request, isLive);
+        } else if (record instanceof ControlRecord.ErasureReport report) {
+            erasures.applyReport(report);
+        } else if (record instanceof ControlRecord.CommittedErasure erasure) {
+            erasures.applyTombstone(erasure);
         } else if (record instanceof Identity identity) {
             identities = Stream.concat(
                             identities.stream().filter(other -> !other.equals(identity)),
@@ -310,6 +317,11 @@ public final class ControlState implements ControlView {
     @Override
     public InputStarts getInputStarts() {
         return inputStarts;
+    }
+
+    @Override
+    public Erasures getErasures() {
+        return erasures;
     }
 
     @Override

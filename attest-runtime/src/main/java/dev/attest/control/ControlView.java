@@ -96,6 +96,10 @@ public interface ControlView {
         return new InputStarts();
     }
 
+    default Erasures getErasures() {
+        return new Erasures();
+    }
+
     default Endpoints getEndpoints() {
         return new Endpoints();
     }

@@ -101,7 +101,8 @@ public final class ApplicationProgram implements Program {
                 application.queries(),
                 application.maxIdleDelay(),
                 application.eventTime(),
-                application.settings());
+                application.settings(),
+                application.lifecycle());
         return new ApplicationProgram(retained, topics.applicationId()).withStores(stores);
     }
 
@@ -132,6 +133,11 @@ public final class ApplicationProgram implements Program {
     @Override
     public StartPosition getStartPosition(String topic) {
         return application.inputs().get(topics.inputs().indexOf(topic)).start();
+    }
+
+    @Override
+    public boolean supportsErasure() {
+        return !application.lifecycle().erasures().isEmpty();
     }
 
     @Override

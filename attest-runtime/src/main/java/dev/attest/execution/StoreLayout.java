@@ -50,6 +50,17 @@ final class StoreLayout {
         return spec.timeToLive() == null ? spec.name() : spec.name() + "#time-to-live";
     }
 
+    /** Returns the name of the store that has the entries of {@code spec}. */
+    static String getName(StoreSpec spec) {
+        if (spec instanceof KeyValueSpec<?, ?> keyValue) {
+            return getName(keyValue);
+        }
+        if (spec instanceof TimerSpec<?> timers) {
+            return getName(timers);
+        }
+        return spec instanceof WindowSpec<?, ?> windows ? getName(windows) : spec.name();
+    }
+
     static String getName(TimerSpec<?> spec) {
         return spec.name() + "#timers";
     }

@@ -17,6 +17,7 @@ final class StreamTimeOrder implements CallOrder {
     private final TaskTime time;
     private final Scheduler scheduler;
     private final LogQueries queries;
+    private final ErasureRunner erasures;
     private final List<MergeGroup> groups;
     private final @Nullable IdleTime idleTime;
 
@@ -30,6 +31,7 @@ final class StreamTimeOrder implements CallOrder {
         scope = parts.scope();
         time = scope.getTime();
         scheduler = parts.scheduler();
+        erasures = parts.erasures();
         queries = parts.context().queries();
         groups = MergeGroup.createGroups(parts.inputs());
         Duration maxIdleDelay = parts.application().maxIdleDelay();
@@ -70,6 +72,13 @@ final class StreamTimeOrder implements CallOrder {
 
     private long runStep(MergeGroup group) {
         try {
+            if (erasures.needsRestart()) {
+                return 0;
+            }
+            long erasureUnits = erasures.isActive() ? erasures.runStep() : 0;
+            if (erasureUnits > 0) {
+                return erasureUnits;
+            }
             if (scheduler.runNextDue()) {
                 return 1;
             }
@@ -78,6 +87,11 @@ final class StreamTimeOrder implements CallOrder {
                 return 1;
             }
             InputRunner<?, ?> input = queries.isDraining() && !group.isNeededToDrain() ? null : group.selectInput();
+            if (erasures.isActive()) {
+                input = input == null ? null : erasures.admitInput(input);
+                // The selection can have passed the markers before an erasure's position.
+                return input == null ? erasures.runStep() : processRecord(input);
+            }
             return input == null ? 0 : processRecord(input);
         } catch (PendingAnswerException e) {
             group.beginWait(e, parts.context().clock().getMonotonicMs());

@@ -7,6 +7,7 @@ import dev.attest.log.LogReader;
 import dev.attest.log.Topics;
 import dev.attest.program.AppliedSettings;
 import dev.attest.program.CallTimeoutException;
+import dev.attest.program.ErasureQueue;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
@@ -41,6 +42,7 @@ final class TaskExecution implements Execution {
     private final TableGate tables;
     private final RecordCalls calls;
     private final Slices slices;
+    private final ErasureRunner erasures;
 
     /** False in a dry run, which therefore orders no stage. */
     private final boolean hasStageBuffer;
@@ -71,6 +73,7 @@ final class TaskExecution implements Execution {
         hasStartedInReplay = !drainedProgress.fields().isEmpty() && ReplayExpectation.isPending(drainedProgress);
         calls = new RecordCalls(scope);
         slices = new Slices(scope, context.clock());
+        erasures = new ErasureRunner(application, applicationId, scope, inputs, context);
         hasStageBuffer = definitions.contains(BufferKeys.STORE);
         boolean isOrdered = hasStageBuffer && application.hasOrderedStages();
         int mergedCount = 0;
@@ -233,7 +236,7 @@ final class TaskExecution implements Execution {
 
     @Override
     public boolean needsRestart() {
-        if (scope.getInputLayout().isOutdated()) {
+        if (scope.getInputLayout().isOutdated() || erasures.needsRestart()) {
             return true;
         }
         for (InputRunner<?, ?> input : inputs) {
@@ -317,6 +320,11 @@ final class TaskExecution implements Execution {
     }
 
     @Override
+    public ErasureQueue getErasures() {
+        return erasures;
+    }
+
+    @Override
     public long getInputLag() {
         long lag = 0;
         for (StageInput stage : listStageInputs()) {
@@ -357,7 +365,8 @@ final class TaskExecution implements Execution {
         if (scheduler == null) {
             scheduler = new Scheduler(application, scope, tables);
         }
-        TaskParts parts = new TaskParts(application, context, scope, inputs, tables, scheduler, calls, slices);
+        TaskParts parts =
+                new TaskParts(application, context, scope, inputs, tables, scheduler, calls, slices, erasures);
         CallOrder created =
                 isOrdered ? new LogicalTimeOrder(parts, applicationId) : new StreamTimeOrder(parts, hasStageBuffer);
         runners = Stream.concat(

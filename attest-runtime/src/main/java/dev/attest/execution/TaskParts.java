@@ -13,4 +13,5 @@ record TaskParts(
         TableGate tables,
         Scheduler scheduler,
         RecordCalls calls,
-        Slices slices) {}
+        Slices slices,
+        ErasureRunner erasures) {}

@@ -21,6 +21,7 @@ import dev.attest.api.WindowedSet;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
+import dev.attest.program.Erasure;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.FailurePolicy;
@@ -65,6 +66,7 @@ final class TaskScope implements TaskContext {
     private final OutputPartitionCounts outputPartitionCounts;
     private final @Nullable StatePartitionCheck partitionCheck;
     private final RecordId auxiliaryId;
+    private final @Nullable ErasureTombstones tombstones;
     private boolean isInAuxiliaryCall;
     private boolean isRemovalApplied;
     private boolean areStoreTimesStarted;
@@ -91,6 +93,9 @@ final class TaskScope implements TaskContext {
         jumpReporter = new TimeJumpReporter(
                 context.partition(), application.stores(), time.getStreamTimeMs(), context.clock());
         outputPartitionCounts = new OutputPartitionCounts(context);
+        tombstones = definitions.contains(StoreDefinition.ERASURES)
+                ? new ErasureTombstones(getEntries(StoreDefinition.ERASURES.name()))
+                : null;
         windowedSets = definitions.stream()
                 .filter(definition -> definition.kind() == StoreDefinition.Kind.WINDOWED_SET)
                 .toList();
@@ -162,6 +167,22 @@ final class TaskScope implements TaskContext {
             time.addReplayedInput(handover);
         }
         handoversByName.put(handover.getName(), handover);
+    }
+
+    @Override
+    public boolean isErased(byte[] subject) {
+        getAccess().checkAccess();
+        return tombstones != null && tombstones.hasSubject(Erasure.hashSubject(applicationId, subject));
+    }
+
+    boolean hasTombstone(Erasure erasure) {
+        return tombstones != null && tombstones.hasErasure(erasure);
+    }
+
+    /** Returns null if the task had no erasure when this execution began. */
+    @Nullable
+    ErasureTombstones findTombstones() {
+        return tombstones;
     }
 
     @Override

@@ -72,6 +72,8 @@ public interface Execution extends AutoCloseable {
     /** Takes what is staged. The caller seals the write buffer before the next call. */
     Staged drain();
 
+    ErasureQueue getErasures();
+
     /** Returns the number of input offsets between the staged positions and the last known log ends. */
     long getInputLag();
 

@@ -32,6 +32,10 @@ public interface Program {
         return StartPosition.OLDEST;
     }
 
+    default boolean supportsErasure() {
+        return false;
+    }
+
     default boolean hasOrderedStages() {
         return false;
     }

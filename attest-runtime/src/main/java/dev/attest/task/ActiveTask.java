@@ -70,6 +70,7 @@ final class ActiveTask implements Participant {
     private final ChainMonitor chainMonitor;
     private final TaskAudit audit;
     private final TaskSnapshots snapshots;
+    private final TaskErasures erasures;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
@@ -138,7 +139,10 @@ final class ActiveTask implements Participant {
         controlAttributes = new ControlAttributes(agreement);
 
         level = context.ownership().control().getFeatureLevel();
-        internalStores = context.program().listInternalStores(level, progress);
+        internalStores = Stream.concat(
+                        context.program().listInternalStores(level, progress).stream(),
+                        TaskErasures.listStores(changelog.partition(), store, context).stream())
+                .toList();
         buffer = AgreedStores.mapNames(state.takeBuffer(internalStores), agreement);
         buffer.setSweepBudget(host.getCommitCycle().getSweepBudget());
 
@@ -176,6 +180,7 @@ final class ActiveTask implements Participant {
                                         watermarks)));
         producerIds = new ProducerIdPublisher(
                 changelog.partition(), context.monitor().getChangelog().id(), context.ownership());
+        erasures = new TaskErasures(changelog.partition(), progress, execution.getErasures(), context, host);
         committedCounts = RecordCounts.fromProgress(progress);
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
@@ -248,6 +253,7 @@ final class ActiveTask implements Participant {
         if (!isEnlisted && !isInFlight) {
             failures.markCommitted();
         }
+        erasures.advance();
         processGrantedSlices();
         enlistStagedWork();
         if (!hasCaughtUp && execution.isCaughtUp()) {
@@ -449,7 +455,10 @@ final class ActiveTask implements Participant {
                         claim.getClaimOffset(),
                         controlAttributes.saveAttributes(
                                 growth.saveAttributes(failures.saveSignatures(state.addTimeline(
-                                                snapshots.getCommitter().saveCatalog(staged.progress()), sealLevel)))
+                                                snapshots
+                                                        .getCommitter()
+                                                        .saveCatalog(erasures.saveField(staged.progress())),
+                                                sealLevel)))
                                         .withTopicIds(inputIds),
                                 sealLevel,
                                 claim.getClaimOffset()));
@@ -503,6 +512,7 @@ final class ActiveTask implements Participant {
         if (parent == null || record.offset() > parent.offset()) {
             applyCommit(record);
             watermarks.publishReport();
+            erasures.recordCommit();
             reportRecordCounts(
                     RecordCounts.fromProgress(record.record().getHeader().progress()));
             return;

@@ -65,6 +65,7 @@ final class ControlLoop extends Loop {
     private final ControlReader control;
     private final ControlNotifier notifier;
     private final UpgradeCoordinator upgrades;
+    private final ErasureCalls erasures;
     private final OlderWorkerCheck olderWorkers;
     private final WorkerContext context;
     private final RandomGenerator random;
@@ -135,6 +136,7 @@ final class ControlLoop extends Loop {
                 stages -> new UnreadInputSearch(log, program.getTopics().getChangelog(), stages, this),
                 claim -> ClaimRemoval.startWithFence(claim, ownership, this)::pollTombstone,
                 this);
+
         upgrades = new UpgradeCoordinator(definition, ownership.writer(), control, this, nonces, stageRemoval);
         PartitionMonitor partitionMonitor = new PartitionMonitor(log, environment.clock()::getMonotonicMs);
         context = new WorkerContext(
@@ -165,6 +167,7 @@ final class ControlLoop extends Loop {
         restoreWatch = new RestoreWatch(environment.snapshots(), settings.applicationId());
         takeoverWatch = new TakeoverWatch(environment.snapshots(), settings.applicationId());
         queries = new QueryRouter(context, tasks, this);
+        erasures = new ErasureCalls(context, this, nonces);
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
     }
 
@@ -279,6 +282,7 @@ final class ControlLoop extends Loop {
             notifier.poll(placement.getWorkerCount(), context.monitor().getDescription());
             if (context.monitor().getFault() == null) {
                 upgrades.poll(placement::listLiveWorkers);
+                erasures.poll();
             }
         }
         pollRestoreSignal();
@@ -291,6 +295,10 @@ final class ControlLoop extends Loop {
             nextBalanceMs = getNowMs() + BALANCE_INTERVAL_MS;
             dispatcher.balanceLoops();
         }
+    }
+
+    ErasureCalls getErasures() {
+        return erasures;
     }
 
     private void watchProgress() {

@@ -11,6 +11,7 @@ import dev.attest.store.StateReader;
 import dev.attest.task.CommittedReads;
 import dev.attest.task.PhaseName;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -25,8 +26,10 @@ public final class Worker {
     public Worker(WorkerSettings settings, Program program, WorkerEnvironment environment) {
         this.environment = environment;
         control = new ControlLoop(settings, program, environment, this::readCommitted);
-        var unusedClose = control.getTermination()
-                .whenComplete((result, failure) -> control.getQueries().close());
+        var unusedClose = control.getTermination().whenComplete((result, failure) -> {
+            control.getQueries().close();
+            control.getErasures().close();
+        });
         actors = Stream.<Loop>concat(Stream.of(control), control.getTaskLoops().stream())
                 .toList();
         for (TaskLoop loop : control.getTaskLoops()) {
@@ -103,6 +106,11 @@ public final class Worker {
     /** See {@link QueryRouter#runQuery}. */
     public CompletableFuture<List<TaskAnswer>> runQuery(String name, byte[] key, @Nullable Integer partition) {
         return control.getQueries().runQuery(name, key, partition);
+    }
+
+    /** See {@link dev.attest.RunningWorker#eraseSubject}. */
+    public CompletableFuture<Set<Integer>> eraseSubject(byte[] subject) {
+        return control.getErasures().addCall(subject);
     }
 
     /** Closes the stores that an abnormal termination left open. Requires that no loop is in a step or gets another. */

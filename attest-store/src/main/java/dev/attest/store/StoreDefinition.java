@@ -6,6 +6,9 @@ package dev.attest.store;
  * @param windowSeconds the window of a {@link Kind#WINDOWED_SET}; 0 for {@link Kind#KEY_VALUE}
  */
 public record StoreDefinition(String name, Kind kind, long windowSeconds) {
+    /** Has an entry for each erasure. A copy that gains one merges all runs of its key-value stores, which removes the deleted entries from its disk. */
+    public static final StoreDefinition ERASURES = new StoreDefinition("#erasures", Kind.KEY_VALUE, 0);
+
     /** The data model of a store. */
     public enum Kind {
         KEY_VALUE,

@@ -122,6 +122,10 @@ final class DriverWorker {
         return worker.readCommitted(partition, function);
     }
 
+    CompletableFuture<Set<Integer>> eraseSubject(byte[] subject) {
+        return worker.eraseSubject(subject);
+    }
+
     long countCopies(PhaseName phase) {
         return worker.getStatus().report().copies().stream()
                 .filter(copy -> copy.phase() == phase)

@@ -166,6 +166,17 @@ public final class TestDriver {
         return result.join();
     }
 
+    /** Runs {@link dev.attest.RunningWorker#eraseSubject} to its end, and returns the tasks that had entries. */
+    public Set<Integer> eraseSubject(byte[] subject) {
+        processInput();
+        CompletableFuture<Set<Integer>> result = worker.eraseSubject(subject);
+        if (!scheduler.runUntil(result::isDone, TIMEOUT_MS)) {
+            worker.throwNextHalt();
+            throw new IllegalStateException("the erasure did not end within " + TIMEOUT_MS + " ms of simulated time");
+        }
+        return result.join();
+    }
+
     /**
      * Sets the wall clock of the brokers and the worker. A record that is more than one hour ahead of it does not advance
      * stream time. With {@link dev.attest.api.ApplicationBuilder#advanceTimeWhenIdle}, it also fires timers and closes windows.

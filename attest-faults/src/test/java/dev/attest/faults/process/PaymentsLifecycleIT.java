@@ -9,12 +9,15 @@ import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -25,7 +28,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A payments application starts at a timestamp, while its workers are killed. */
+/** A payments application starts at a timestamp and erases a merchant, while its workers are killed. */
 class PaymentsLifecycleIT {
     private static final int TASK_COUNT = 2;
     private static final Duration WINDOW = Duration.ofHours(1);
@@ -38,7 +41,7 @@ class PaymentsLifecycleIT {
     private long eventTimeMs = System.currentTimeMillis() - Duration.ofHours(8).toMillis();
 
     @Test
-    void resultsAreExactFromTheStartPositionOn() {
+    void resultsAreExactFromTheStartPositionOn() throws IOException {
         try (LocalCluster cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
                 PaymentsJob job =
                         new PaymentsJob(cluster, directory, "lifecycle", TASK_COUNT, WINDOW, Workload.DEFAULT);
@@ -49,18 +52,31 @@ class PaymentsLifecycleIT {
             sendPayments(producer, job, 9_000, 0);
             int startOffset = payments.get(0).size();
             String start = "--start-from=" + Instant.ofEpochMilli(eventTimeMs + 1);
+            String store = "--snapshot-store="
+                    + Files.createDirectory(directory.resolve("snapshots")).toUri();
             sendPayments(producer, job, 1_000, 0.5);
-            List<ChildProcess> workers = List.of(job.startWorker(start), job.startWorker(start));
+            List<ChildProcess> workers = List.of(job.startWorker(start, store), job.startWorker(start, store));
             job.waitForRunningTasks(status -> true);
             for (ChildProcess worker : workers) {
                 sendPayments(producer, job, 1_000, 0.5);
                 worker.kill();
                 worker.start();
             }
+            String merchant = TotalsOracle.getMerchant(0, TASK_COUNT, 0);
+            long erasedOffset = payments.get(0).size();
+            assertThat(job.runCommand("erase", "--merchant=" + merchant).requireExitCode(0))
+                    .contains("before offset " + erasedOffset + " of " + job.getInputTopic() + "-0");
+            workers.get(0).kill();
+            sendPayments(producer, job, 1_000, 0.5);
+            assertThat(directory.resolve("snapshots/lifecycle/erasures")).isNotEmptyDirectory();
 
             for (int partition = 0; partition < TASK_COUNT; partition++) {
-                List<String> expected =
-                        TotalsOracle.computeResults(partition, payments.get(partition), WINDOW, startOffset, Map.of());
+                List<String> expected = TotalsOracle.computeResults(
+                        partition,
+                        payments.get(partition),
+                        WINDOW,
+                        startOffset,
+                        Map.of(erasedOffset, Set.of(merchant)));
                 assertThat(readResults(cluster, new TopicPartition(job.getOutputTopic(), partition), expected.size()))
                         .isEqualTo(expected);
             }

@@ -4,23 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Application;
+import dev.attest.backup.ErasureSteps;
 import dev.attest.control.ControlState;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.WorkerId;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.faults.simulation.history.Coverage;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.TaskModel;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Cursor;
 import dev.attest.log.Topics;
+import dev.attest.program.Erasure;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.worker.WorkerStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -116,6 +122,26 @@ final class ChangingJobRun {
         readControl().getRoster().listMembers().stream()
                 .filter(member -> !running.contains(member.worker()))
                 .forEach(writer::appendTombstone);
+    }
+
+    /** Runs {@code attest erase} until an attempt ends, and returns its tombstones. The first {@code crashCount} attempts can crash. */
+    SortedMap<Integer, Erasure> eraseSubject(String subject, int crashCount) {
+        AtomicReference<SortedMap<Integer, Erasure>> tombstones = new AtomicReference<>();
+        for (int attempt = 0; tombstones.get() == null; attempt++) {
+            RecoverProcess process = createCommand();
+            if (attempt < crashCount) {
+                process.scheduleCrash();
+            }
+            var unused = process.runCommand(
+                    Set.of(),
+                    recovery -> tombstones.set(ErasureSteps.eraseSubject(
+                            process, subject.getBytes(UTF_8), Duration.ofMillis(TIMEOUT_MS))));
+        }
+        return tombstones.get();
+    }
+
+    RecoverProcess createCommand() {
+        return new RecoverProcess(environment, fleet, null, StateDisk.createEmpty(0));
     }
 
     void runFor(long durationMs) {

@@ -59,7 +59,9 @@ final class PaymentSender {
                                         random.nextInt(1, 1_000),
                                         timestampMs));
             }
-            run.runFor(gapMs);
+            if (gapMs > 0) {
+                run.runFor(gapMs);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.attest.backup.ErasureSteps;
 import dev.attest.backup.SnapshotVerification;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
@@ -30,6 +31,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +56,9 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
     private History history;
     private SimulatedBucket bucket;
     private int paymentCount;
+
+    /** The number of payments that an erasure has followed. */
+    private int erasedCount;
 
     @Override
     Workload createWorkload(int taskCount) {
@@ -177,7 +182,8 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
         for (int index = 0; index < results.size(); index++) {
             assertThat(new String(results.get(index).value(), StandardCharsets.UTF_8))
                     .contains(index < paymentCount ? "accepted" : "duplicate")
-                    .contains("\"total_minor\":" + Math.min(index + 1, paymentCount) + ",");
+                    .contains("\"total_minor\":"
+                            + (Math.min(index + 1, paymentCount) - (index < erasedCount ? 0 : erasedCount)) + ",");
         }
         assertThat(fleet.countCopies(0, PhaseName.STANDBY))
                 .as(fleet.describeWorkers())
@@ -210,6 +216,40 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
             assertThat(fleet.machines().get(0).getDisk().device().listFiles())
                     .anyMatch(file -> file.toString().contains("set-aside"));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 3", "false, 3"})
+    void replayRepeatsAnErasureAtItsPosition(boolean losesControl, int laterCount) throws IOException {
+        runUntilResultsFollowTheLastSnapshot();
+        bucket.setInterceptor((process, operation, key, call) -> (key.contains("/erasures/")
+                        ? SimulatedBucket.Interceptor.NONE
+                        : READ_ONLY)
+                .intercept(process, operation, key, call));
+        var unused = ErasureSteps.eraseSubject(
+                createCommand(), "merchant".getBytes(StandardCharsets.UTF_8), Duration.ofMinutes(1));
+        erasedCount = paymentCount;
+        sendPayments(laterCount);
+        stopWorkers();
+        recreateTopic(environment.getTopics().getChangelog());
+        loseDisks();
+        if (losesControl) {
+            recreateTopic(environment.getTopics().getControl().topic());
+        } else {
+            runCommand(Set.of(), Recovery::pinTopics);
+        }
+        startWorkersAgain();
+        if (losesControl) {
+            ErasureSteps.restoreTombstones(createCommand(), bucket.connect(null), bucket.listTasks());
+        }
+
+        restoreTasks();
+
+        assertExactResults();
+    }
+
+    private RecoverProcess createCommand() {
+        return new RecoverProcess(environment, fleet, history, StateDisk.createEmpty(7));
     }
 
     @Test

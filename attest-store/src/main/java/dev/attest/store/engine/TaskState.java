@@ -51,6 +51,7 @@ final class TaskState implements StateReader, AutoCloseable {
     private final Map<String, Store> stores = new LinkedHashMap<>();
     private @Nullable AppliedRange range;
     private RebuildPlan plan = RebuildPlan.NONE;
+    private long erasureCount;
 
     TaskState(TableFactories factories) {
         this.factories = factories;
@@ -72,6 +73,7 @@ final class TaskState implements StateReader, AutoCloseable {
             stores.put(entry.definition().name(), new Store(entry.definition(), table));
         }
         range = manifest.range();
+        requestPurgeAfterErasure();
         if (!isVerificationSlow()) {
             verifyDigest();
         }
@@ -186,6 +188,7 @@ final class TaskState implements StateReader, AutoCloseable {
                 }
             }
         }
+        requestPurgeAfterErasure();
         long baseSequence = range == null ? header.sequence() : range.baseSequence();
         range = new AppliedRange(
                 baseSequence,
@@ -193,6 +196,20 @@ final class TaskState implements StateReader, AutoCloseable {
                 (record.isContinued() && !isRepeated)
                         || header.sequence() < plan.endSequence()
                         || lacksSkippedChanges(baseSequence));
+    }
+
+    /** The manifest does not say whether the last purge has ended, so each opening repeats it. */
+    private void requestPurgeAfterErasure() {
+        Store erasures = stores.get(StoreDefinition.ERASURES.name());
+        long entryCount = erasures == null ? 0 : erasures.table().getSummary().entryCount();
+        if (entryCount != erasureCount) {
+            erasureCount = entryCount;
+            for (Store store : stores.values()) {
+                if (store.table() instanceof KeyValueTable table) {
+                    table.requestPurge();
+                }
+            }
+        }
     }
 
     /** Returns whether {@code record} belongs to a rewrite with which this state did not begin. */
@@ -244,6 +261,7 @@ final class TaskState implements StateReader, AutoCloseable {
     @Override
     public void close() {
         stores.clear();
+        erasureCount = 0;
         factories.close();
     }
 }

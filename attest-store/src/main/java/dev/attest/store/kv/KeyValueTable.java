@@ -48,6 +48,7 @@ public final class KeyValueTable implements Table {
     private long maxSweptBytes = Long.MAX_VALUE;
     private int sweptBytes;
     private boolean wasOwner;
+    private boolean hasUnflushedPurge;
 
     private KeyValueTable(TableContext context, FileSystem fileSystem, long seed) {
         this.context = context;
@@ -154,6 +155,15 @@ public final class KeyValueTable implements Table {
 
     public KeyValueReader getCommittedReader() {
         return committed;
+    }
+
+    /** Makes merges remove every deleted or replaced entry so far from the files. */
+    public void requestPurge() {
+        if (lastSequence == 0) {
+            committed.runs.requestFullMerge();
+        } else {
+            hasUnflushedPurge = true;
+        }
     }
 
     /** Evicts cached entries if other tasks need the memory. */
@@ -288,7 +298,14 @@ public final class KeyValueTable implements Table {
         SweepState frozenState = state;
         // The digest of a partly rebuilt store is unknown. Any value that no other run has links the runs.
         long digest = isComplete() ? state.content.digest : lastSequence;
-        return committed.prepareFlush(digest, version, () -> flushedState = frozenState);
+        boolean needsPurge = hasUnflushedPurge;
+        hasUnflushedPurge = false;
+        return committed.prepareFlush(digest, version, () -> {
+            flushedState = frozenState;
+            if (needsPurge) {
+                committed.runs.requestFullMerge();
+            }
+        });
     }
 
     @Override

@@ -26,6 +26,11 @@ final class RunList {
     private final PageBudget pageBudget;
     private final ChunkCache.Budget chunkBudget = new ChunkCache.Budget();
 
+    /** The number of calls of {@link #requestFullMerge}, and of those that preceded the start of an installed merge of all runs. */
+    private long requestedMergeCount;
+
+    private long satisfiedMergeCount;
+
     RunList(TableContext context, FileSystem fileSystem) {
         this.fileSystem = fileSystem;
         this.context = context;
@@ -171,6 +176,11 @@ final class RunList {
         }
     }
 
+    void requestFullMerge() {
+        // A single run has no deleted entry.
+        requestedMergeCount += readers.size() > 1 ? 1 : 0;
+    }
+
     /** Returns the first due merge that writes at most {@code maxOutputBytes}, given the size of the live entries. */
     @Nullable
     TableJob prepareMerge(long liveBytes, long maxOutputBytes) {
@@ -187,7 +197,10 @@ final class RunList {
         for (int index = 0; index < runCount; index++) {
             totalBytes += getLength(index);
         }
-        if (runCount > 1 && (totalBytes > 3 * liveBytes + context.options().memtableBytes() / 16 || canGainLabel())) {
+        if (runCount > 1
+                && (totalBytes > 3 * liveBytes + context.options().memtableBytes() / 16
+                        || canGainLabel()
+                        || requestedMergeCount > satisfiedMergeCount)) {
             merges.add(new MergeJob(0, runCount, liveBytes));
         }
         int scannedRunCount = countRunsWorthMergingForScans();
@@ -269,9 +282,11 @@ final class RunList {
         private final List<Run> inputs;
         private final boolean hasOlderRuns;
         private final long liveBytes;
+        private final long requestCount;
         private @Nullable Run output;
 
         MergeJob(int start, int end, long liveBytes) {
+            requestCount = end - start == readers.size() ? requestedMergeCount : 0;
             this.liveBytes = liveBytes;
             inputs = copyRuns().subList(start, end);
             hasOlderRuns = end < readers.size();
@@ -313,6 +328,7 @@ final class RunList {
 
         @Override
         public void install() {
+            satisfiedMergeCount = Math.max(satisfiedMergeCount, requestCount);
             int start = copyRuns().indexOf(inputs.get(0));
             List<RunReader> replaced = readers.subList(start, start + inputs.size());
             replaced.forEach(reader -> reader.getCache().releasePages());

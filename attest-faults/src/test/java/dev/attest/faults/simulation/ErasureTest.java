@@ -1,0 +1,397 @@
+package dev.attest.faults.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputRecord;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.KeyValueStore;
+import dev.attest.api.Partitioner;
+import dev.attest.api.Partitioning;
+import dev.attest.api.Processors;
+import dev.attest.api.TimerSpec;
+import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
+import dev.attest.backup.ErasureSteps;
+import dev.attest.faults.simulation.TotalsOracle.Payment;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Payments;
+import dev.attest.payments.Total;
+import dev.attest.program.Erasure;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.runtime.SnapshotSettings;
+import dev.attest.store.engine.KeyValueReplay;
+import dev.attest.testkit.TestDriver;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Erasures in the payments job and in a library job. {@link SnapshotRestoreTest} has those that a restore must repeat. */
+class ErasureTest {
+    private static final Topic<String, String> EVENTS = Topic.of("events", Serdes.String(), Serdes.String());
+    private static final Topic<String, String> REPORTS = Topic.of("reports", Serdes.String(), Serdes.String());
+    private static final KeyValueSpec<String, Long> COUNTS =
+            KeyValueSpec.of("counts", Serdes.String(), Serdes.Long()).withTimeToLive(Duration.ofDays(1));
+    private static final TimerSpec<String> REMINDERS = TimerSpec.of("reminders", Serdes.String());
+    private static final WindowSpec<String, Long> HOURS =
+            WindowSpec.tumbling("hours", Serdes.String(), Serdes.Long(), Duration.ofHours(1), Duration.ZERO);
+
+    private ChangingJobRun run;
+    private PaymentSender sender;
+    private boolean isSending = true;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 6));
+    }
+
+    private void createPayments(long seed, Partitioner partitioner, Predicate<Scenario> condition) {
+        run = new ChangingJobRun(
+                seed,
+                Payments.createApplication(
+                        PaymentSender.INPUT, PaymentSender.OUTPUT, PaymentSender.WINDOW, partitioner),
+                condition);
+        sender = new PaymentSender(run);
+    }
+
+    private void startWorkers() {
+        run.startWorkers();
+        run.waitUntil("the first definition", () -> run.readControl().getAgreement() != null);
+    }
+
+    private void repeatInBackground(Runnable round) {
+        if (isSending) {
+            round.run();
+            run.scheduler.schedule(200, () -> repeatInBackground(round));
+        }
+    }
+
+    private String getMerchant(int partition, int index) {
+        return TotalsOracle.getMerchant(partition, run.taskCount, index);
+    }
+
+    private void sendPayment(int partition, String merchant, String id) {
+        sender.sendPayment(partition, new Payment(merchant, id, 100, sender.eventTimeMs));
+    }
+
+    /** Returns the offsets of all tombstones of {@code subject}, also those of crashed commands. */
+    private List<Long> listErasedOffsets(int partition, String subject, String topic) {
+        return run.readControl().getErasures().getTombstones(partition).values().stream()
+                .filter(tombstone -> tombstone
+                        .subjectHash()
+                        .equals(Erasure.hashSubject(Workload.APPLICATION_ID, subject.getBytes(UTF_8))))
+                .map(tombstone -> tombstone.positions().get(topic).offset())
+                .toList();
+    }
+
+    /** The erasure must follow the records before the call, and precede those after it. */
+    private void eraseAndCheckPosition(int partition, String subject, String topic) {
+        long firstOffset = run.getEndOffset(topic, partition);
+        run.startFaults();
+        run.scheduler.schedule(6_000, run::stopFaults);
+        long faultEndMs = run.scheduler.getMonotonicMs() + 6_001;
+        var unused = run.eraseSubject(subject, 2);
+        long lastOffset = run.getEndOffset(topic, partition);
+        assertThat(listErasedOffsets(partition, subject, topic))
+                .anyMatch(offset -> offset >= firstOffset && offset <= lastOffset);
+        run.runFor(Math.max(0, faultEndMs - run.scheduler.getMonotonicMs()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void totalsRestartExactlyAtEachErasureUnderFaults(long seed) {
+        createPayments(seed, Partitioner.LEARNED, scenario -> true);
+        startWorkers();
+        repeatInBackground(() -> sender.sendRounds(1, 0.3, 0));
+        for (int count = 0; count < 3; count++) {
+            int partition = run.environment.drawPartition();
+            String merchant = getMerchant(partition, count % 2);
+            sendPayment(partition, merchant, "erased-" + count);
+            eraseAndCheckPosition(partition, merchant, PaymentSender.INPUT);
+        }
+        isSending = false;
+        var unused = run.eraseSubject("unknown", 0);
+        sender.waitForResults();
+
+        assertThat(run.readControl().getErasures().listRequests()).isEmpty();
+        for (int partition = 0; partition < run.taskCount; partition++) {
+            Map<Long, Set<String>> erasures = new HashMap<>();
+            for (String merchant : List.of(getMerchant(partition, 0), getMerchant(partition, 1))) {
+                listErasedOffsets(partition, merchant, PaymentSender.INPUT)
+                        .forEach(offset -> erasures.computeIfAbsent(offset, absent -> new HashSet<>())
+                                .add(merchant));
+            }
+            assertThat(run.readValues(PaymentSender.OUTPUT, partition))
+                    .isEqualTo(TotalsOracle.computeResults(
+                            partition, sender.getPayments(partition), PaymentSender.WINDOW, 0, erasures));
+        }
+    }
+
+    /** The first owner has committed the erasure, and ends before it can publish it. */
+    @Test
+    void nextOwnerPublishesAnErasureWithoutRepeatingIt() {
+        createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 2);
+        run.environment
+                .bucket()
+                .setSettings(process -> new SnapshotSettings(URI.create("s3://bucket/"), false, 5_000, 20_000));
+        startWorkers();
+        String merchant = getMerchant(0, 0);
+        String newcomer = getMerchant(1, 0);
+        sendPayment(0, merchant, "first");
+        run.environment.bucket().runDuringOutage(() -> {
+            for (String subject : List.of(merchant, newcomer)) {
+                RecoverProcess command = run.createCommand();
+                Runnable erasure =
+                        () -> ErasureSteps.eraseSubject(command, subject.getBytes(UTF_8), Duration.ofSeconds(20));
+                assertThatThrownBy(erasure::run).hasMessageContaining("have not confirmed the erasure, such as [0]");
+            }
+            sendPayment(0, merchant, "second");
+            sendPayment(1, newcomer, "first");
+            run.runFor(5_000);
+            run.getFleet().crashAll(true);
+        });
+        var unused = run.eraseSubject("unknown", 0);
+        sendPayment(0, merchant, "third");
+        sendPayment(1, newcomer, "second");
+        sender.waitForResults();
+
+        assertThat(listErasedOffsets(0, merchant, PaymentSender.INPUT)).containsExactly(1L);
+        assertThat(run.environment.bucket().objects.keySet())
+                .filteredOn(key -> key.contains("/erasures/"))
+                .hasSize(1);
+        assertThat(run.readValues(PaymentSender.OUTPUT, 0).get(2)).contains("\"total_minor\":200,");
+        assertThat(run.readValues(PaymentSender.OUTPUT, 1).get(1)).contains("\"total_minor\":200,");
+    }
+
+    private void importTotal(int partition, String merchant) {
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal(merchant.getBytes(UTF_8), "EUR".getBytes(UTF_8), new Total(5_000, 7));
+        run.cluster.append(new ProducerRecord<>(
+                Payments.IMPORTS.resolveName(Workload.APPLICATION_ID), partition, 0L, null, batch.toByteArray()));
+    }
+
+    @Test
+    void repeatedImportDoesNotUndoAnErasure() {
+        createPayments(1, Partitioner.MURMUR2, scenario -> true);
+        startWorkers();
+        importTotal(0, getMerchant(0, 0));
+        assertThat(run.eraseSubject(getMerchant(0, 0), 0)).containsOnlyKeys(0);
+        run.getFleet().machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(1)));
+        importTotal(0, getMerchant(0, 0));
+        importTotal(0, getMerchant(0, 1));
+        run.runFor(60_000);
+        sendPayment(0, getMerchant(0, 0), "p");
+        sendPayment(0, getMerchant(0, 1), "p");
+        run.runFor(10_000);
+
+        assertThat(run.readValues(PaymentSender.OUTPUT, 0))
+                .satisfiesExactly(
+                        erased -> assertThat(erased).contains("\"total_minor\":100,"),
+                        other -> assertThat(other).contains("\"total_minor\":5100,"));
+    }
+
+    /** The merchant has its IDs in a task to which the partitioner that is named later does not send it. A retry would be accepted elsewhere. */
+    @Test
+    void partitionCheckStillKnowsAnErasedMerchant() {
+        createPayments(1, Partitioner.ANY, scenario -> scenario.taskCount() == 2 && scenario.workerCount() == 1);
+        startWorkers();
+        String merchant = getMerchant(1, 0);
+        sendPayment(0, merchant, "p");
+        assertThat(run.eraseSubject(merchant, 0)).containsOnlyKeys(0);
+
+        Application named = Payments.createApplication(
+                PaymentSender.INPUT, PaymentSender.OUTPUT, PaymentSender.WINDOW, Partitioner.MURMUR2);
+        assertThatThrownBy(() -> run.deploy(named, () -> run.runFor(60_000)))
+                .hasMessageContaining("its state has keys that partitioner murmur2 puts in other partitions");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void totalLeavesTheDisksTheChangelogAndTheSnapshots(boolean hasSnapshots) {
+        createPayments(
+                2,
+                Partitioner.LEARNED,
+                scenario -> scenario.workerCount() == 2
+                        && scenario.taskCount() == 1
+                        && scenario.settings().standbyCount() > 0
+                        && scenario.settings().truncationDelayMs() == 5_000
+                        && scenario.storeOptions().mergeFanIn() == 4
+                        && scenario.storeOptions().memtableBytes() == 20_000);
+        if (hasSnapshots) {
+            run.environment
+                    .bucket()
+                    .setSettings(process -> new SnapshotSettings(URI.create("s3://bucket/"), false, 5_000, 10_000));
+        }
+        startWorkers();
+        // The size of these totals keeps ordinary merges away from the oldest run.
+        IntStream.range(0, 1_000).forEach(index -> sendPayment(0, "other-" + index, "p"));
+        sendPayment(0, "forgotten", "p");
+        run.runFor(30_000);
+        byte[] key = ("\bforgottenEUR").getBytes(UTF_8);
+        assertThat(countDisksWith(key)).isEqualTo(2);
+        assertThat(isInSnapshots(key)).isEqualTo(hasSnapshots);
+        assertThat(hasSnapshots || isInChangelog(key)).isTrue();
+
+        var unused = run.eraseSubject("forgotten", 0);
+        run.runFor(15_000);
+        assertThat(countDisksWith(key)).isZero();
+        if (hasSnapshots) {
+            // Three intervals and the retention, without any input.
+            run.runFor(30_000);
+        } else {
+            // A window and twice the truncation delay.
+            sender.sendRounds((int) PaymentSender.WINDOW.toSeconds() + 60, 0, 1_000);
+        }
+        assertThat(isInSnapshots(key)).isFalse();
+        assertThat(isInChangelog(key)).isFalse();
+        assertThat(run.readRecords(run.environment.getTopics().getControl().topic(), 0))
+                .noneMatch(
+                        record -> record.value() != null && containsBytes(record.value(), "forgotten".getBytes(UTF_8)));
+    }
+
+    /** A run has each key-value entry uncompressed. */
+    private long countDisksWith(byte[] key) {
+        return run.getFleet().machines().stream()
+                .map(machine -> machine.getDisk().device())
+                .filter(disk -> disk.listFiles().stream().anyMatch(file -> containsBytes(disk.readFile(file), key)))
+                .count();
+    }
+
+    private boolean isInSnapshots(byte[] key) {
+        return run.environment.bucket().objects.values().stream().anyMatch(object -> containsBytes(object, key));
+    }
+
+    private boolean isInChangelog(byte[] key) {
+        AtomicBoolean isFound = new AtomicBoolean();
+        try (ChangelogSource source = run.createCommand().openChangelog()) {
+            source.readCommits(
+                    0,
+                    source.getOffsets(0).start(),
+                    0,
+                    commit -> isFound.compareAndSet(
+                            false, KeyValueReplay.findWrittenValue(commit, "totals", key) != null));
+        }
+        return isFound.get();
+    }
+
+    private static boolean containsBytes(byte[] content, byte[] part) {
+        return new String(content, ISO_8859_1).contains(new String(part, ISO_8859_1));
+    }
+
+    /** Counts each user's events by their value, reminds of each after a day, and sums each hour. */
+    private static Application createLibraryJob() {
+        return Application.builder()
+                .addOutput(REPORTS, Partitioning.SAME_AS_INPUT)
+                .addStore(COUNTS)
+                .addInput(EVENTS, task -> {
+                    KeyValueStore<String, Long> counts = task.getKeyValueStore(COUNTS);
+                    return record -> {
+                        String key = record.getKey() + "/" + record.getValue();
+                        long count = Objects.requireNonNullElse(counts.get(key), 0L) + 1;
+                        counts.put(key, count);
+                        task.getTimers(REMINDERS)
+                                .schedule(
+                                        record.getKey(),
+                                        record.getTimestampMs()
+                                                + Duration.ofDays(1).toMillis());
+                        task.getWindowStore(HOURS)
+                                .update(record.getKey(), record.getTimestampMs(), () -> 0L, sum -> sum + 1);
+                        task.getOutput(REPORTS).emit(record.getKey(), key + "=" + count);
+                    };
+                })
+                .addTimers(
+                        REMINDERS,
+                        task -> (user, timeMs) -> task.getOutput(REPORTS).emit(user, "reminder " + user))
+                .addWindows(
+                        HOURS,
+                        task -> (user, window, sum) -> task.getOutput(REPORTS).emit(user, "hour " + user))
+                .addErasure(COUNTS, key -> key.substring(0, key.indexOf('/')).getBytes(UTF_8))
+                .addErasure(REMINDERS, user -> user.getBytes(UTF_8))
+                .addErasure(HOURS, user -> user.getBytes(UTF_8))
+                .build();
+    }
+
+    /** The subject has more entries than one page of the scan, so a crash can fall inside it. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void allEntriesOfASubjectGoAtOnePositionUnderFaults(long seed) {
+        run = new ChangingJobRun(seed, createLibraryJob(), scenario -> scenario.taskCount() == 1);
+        startWorkers();
+        List<String> keys = new ArrayList<>();
+        Runnable round = () -> {
+            for (String user : List.of("ann", "bob")) {
+                String value = Integer.toString(keys.size() * 37 % 600);
+                keys.add(user + "/" + value);
+                run.sendRecord("events", 0, Workload.START_TIME_MS, user, value);
+            }
+        };
+        IntStream.range(0, 300).forEach(index -> round.run());
+        repeatInBackground(round);
+        eraseAndCheckPosition(0, "ann", "events");
+        isSending = false;
+        IntStream.range(0, 300).forEach(index -> round.run());
+        run.waitUntil("all reports", () -> run.readValues("reports", 0).size() >= keys.size());
+
+        List<Long> erasedOffsets = listErasedOffsets(0, "ann", "events");
+        Map<String, Long> counts = new HashMap<>();
+        List<String> expected = new ArrayList<>();
+        for (String key : keys) {
+            if (erasedOffsets.contains((long) expected.size())) {
+                counts.keySet().removeIf(stored -> stored.startsWith("ann/"));
+            }
+            expected.add(key + "=" + counts.merge(key, 1L, Long::sum));
+        }
+        assertThat(run.readValues("reports", 0)).isEqualTo(expected);
+    }
+
+    @Test
+    void erasedTimersAndWindowsDoNotFire() {
+        TestDriver driver = new TestDriver(createLibraryJob());
+        driver.send(EVENTS, "ann", "login", Workload.START_TIME_MS);
+        driver.send(EVENTS, "bob", "login", Workload.START_TIME_MS);
+        assertThat(driver.eraseSubject("ann".getBytes(UTF_8))).containsExactly(0);
+        assertThat(driver.eraseSubject("ann".getBytes(UTF_8))).isEmpty();
+        driver.crashAndRebuild();
+        driver.send(
+                EVENTS,
+                "cleo",
+                "login",
+                Workload.START_TIME_MS + Duration.ofDays(2).toMillis());
+
+        assertThat(driver.readOutput(REPORTS))
+                .extracting(InputRecord::getValue)
+                .containsExactly("ann/login=1", "bob/login=1", "hour bob", "reminder bob", "cleo/login=1");
+    }
+
+    @Test
+    void stageIsRefused() {
+        Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+        ApplicationBuilder builder = Application.builder()
+                .addStore(COUNTS)
+                .addInput(EVENTS, Processors.forward(stage))
+                .addRepartition(stage, task -> record -> {})
+                .addErasure(COUNTS, key -> null);
+        assertThatThrownBy(builder::build).hasMessageContaining("without a repartition stage");
+    }
+}

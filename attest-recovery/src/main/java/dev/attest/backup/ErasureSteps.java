@@ -1,0 +1,124 @@
+package dev.attest.backup;
+
+import dev.attest.control.ControlReader;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.ErasureCall;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.objectstore.ObjectStore;
+import dev.attest.program.Erasure;
+import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.RecoveryEnvironment;
+import dev.attest.runtime.BlockingScheduling;
+import dev.attest.runtime.RandomIds;
+import dev.attest.snapshot.StoredErasure;
+import dev.attest.snapshot.StoredSnapshot;
+import dev.attest.snapshot.StoredTask;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+
+/** What the commands do for erasures. Every method blocks, and can be repeated after an interruption. */
+public final class ErasureSteps {
+    private static final long POLL_INTERVAL_MS = 50;
+    private static final long REPORT_INTERVAL_MS = 10_000;
+
+    private ErasureSteps() {}
+
+    /**
+     * Returns once every task has erased {@code subject}, with the tombstones by task.
+     *
+     * @throws IllegalStateException if that takes longer than {@code timeout}
+     */
+    public static SortedMap<Integer, Erasure> eraseSubject(
+            RecoveryEnvironment environment, byte[] subject, Duration timeout) {
+        Topics topics = Topics.createInternal(environment.getApplicationId());
+        BlockingScheduling scheduling = environment.getScheduling();
+        try (ChangelogSource source = environment.openChangelog();
+                ControlReader control = new ControlReader(source.getLog(), topics.getControl(), scheduling);
+                Log log = environment.connectForWriting(topics)) {
+            scheduling.waitUntil("the end of the control topic", () -> {
+                control.poll(partition -> {});
+                return control.isCaughtUp();
+            });
+            Erasure request =
+                    Erasure.createRequest(RandomIds.createId(environment.getRandom()), topics.applicationId(), subject);
+            ErasureCall call = new ErasureCall(
+                    request,
+                    source.getPartitionCount(),
+                    new ControlWriter(log, topics.getControl()),
+                    control,
+                    scheduling);
+            long deadlineMs = scheduling.getNowMs() + timeout.toMillis();
+            long nextReportMs = scheduling.getNowMs() + REPORT_INTERVAL_MS;
+            while (!call.poll()) {
+                if (scheduling.getNowMs() > deadlineMs) {
+                    throw new IllegalStateException(describeWait(call)
+                            + ". They will apply the request when they can; run the command again to confirm that");
+                }
+                if (scheduling.getNowMs() >= nextReportMs) {
+                    environment.printLine(describeWait(call));
+                    nextReportMs += REPORT_INTERVAL_MS;
+                }
+                scheduling.sleepMs(POLL_INTERVAL_MS);
+                control.poll(partition -> {});
+            }
+            return call.getTombstones();
+        }
+    }
+
+    private static String describeWait(ErasureCall call) {
+        List<Integer> tasks = call.listPendingTasks();
+        return tasks.size() + " task(s) have not confirmed the erasure, such as "
+                + tasks.stream().limit(5).toList()
+                + ". A task must be running, reach the end that its input had, and write to its snapshot store";
+    }
+
+    /** Copies the tombstones of {@code store} to the control topic. It must precede the resume of a restored task. */
+    public static void restoreTombstones(RecoveryEnvironment environment, ObjectStore store, List<StoredTask> tasks)
+            throws IOException {
+        Topics topics = Topics.createInternal(environment.getApplicationId());
+        Map<Integer, Optional<StoredSnapshot>> latest = new HashMap<>();
+        List<ControlRecord> records = new ArrayList<>();
+        for (StoredErasure erasure : StoredErasure.readAll(store, topics.applicationId())) {
+            if (!latest.containsKey(erasure.partition())) {
+                latest.put(erasure.partition(), findLatest(tasks, erasure.partition()));
+            }
+            if (Objects.requireNonNull(latest.get(erasure.partition()))
+                    .map(erasure::belongsTo)
+                    .orElse(true)) {
+                records.add(new ControlRecord.CommittedErasure(erasure.partition(), erasure.tombstone()));
+            }
+        }
+        if (records.isEmpty()) {
+            return;
+        }
+        try (Log log = environment.connectForWriting(topics)) {
+            ControlWriter writer = new ControlWriter(log, topics.getControl());
+            for (CompletableFuture<Long> append :
+                    records.stream().map(writer::append).toList()) {
+                var unused = environment.getScheduling().waitForResult("an append to the control topic", append);
+            }
+        }
+    }
+
+    private static Optional<StoredSnapshot> findLatest(List<StoredTask> tasks, int partition) throws IOException {
+        List<StoredSnapshot> snapshots = new ArrayList<>();
+        for (StoredTask task : tasks) {
+            if (task.partition() == partition) {
+                task.findLatest().ifPresent(snapshots::add);
+            }
+        }
+        return snapshots.stream()
+                .max(Comparator.comparingLong(snapshot -> snapshot.entry().timeMs()));
+    }
+}

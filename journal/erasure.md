@@ -1,0 +1,34 @@
+# Erasure
+
+## Problem
+
+Totals never expire, so a merchant's request for deletion had no answer except `attest reset`. A plain deletion is not enough: a restore replays the input from an earlier snapshot and compares the results, so it would revive the totals, or halt at the first later result.
+
+## The request
+
+| Option | Why not |
+| --- | --- |
+| An entry in the import topic | Only the payments job has one. The merchant ID would stay there in the clear, and a replay orders imports only approximately |
+| The key in a control record, and a handler in the application | The replay needs the key too, so the tombstone could not be a hash |
+| **A hash, and a scan of the keys** | Chosen. The first application and the replay are the same code, and no new record has the subject |
+
+The price is one SHA-256 for each key of the erasable stores, in every task. The payments job has one key for each merchant and currency, and its IDs are not scanned. A scan beside the processing would have to watch every write, and was not built.
+
+All tasks scan, because `any` and old state can put a merchant anywhere. Only those that deleted something keep a tombstone, so tombstones grow with the erasures and not with the 2,048 tasks.
+
+## The order of the steps
+
+The task commits, then writes the tombstone to the snapshot store, then to the control topic, and then reports. Writing the tombstone first would let a fenced owner publish a position that its successor has passed. The owner publishes, not the command, so a killed command leaves no erasure without a tombstone, and needs no credentials for the store. If the changelog is lost between the commit and the publication, the call has not returned. A replay with later results of the subject then differs, and halts.
+
+A task that found nothing commits that too. Otherwise its successor would apply the request again after the call had returned, and delete later payments. The commit keeps the request's ID until the request is removed and no other claim exists, so that a successor with an old view cannot take it for new.
+
+The store `#erasures` is added only when a task first needs it. A store in every task would add a section to each commit, and an acquisition to each upgrade.
+
+## Leaving the disks
+
+A deletion is one more entry in a new run, and an idle store never merges. In the test, 1,000 other totals kept the erased one in the oldest run. Each copy now merges all runs of its key-value stores when `#erasures` grows. The manifest has no flag for that, so each opening of such a copy repeats the merge if the store has several runs.
+
+## Limits
+
+- A record in a repartition stage precedes the call, but reaches its task after the erasure. That needs one round for each stage, so such applications are refused.
+- A mirror has other offsets. The erasure is then applied after the replay, whose comparison halts if later results depend on it.
