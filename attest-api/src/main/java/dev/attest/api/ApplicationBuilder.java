@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,6 +30,9 @@ public final class ApplicationBuilder {
     private final List<Application.WindowBinding<?, ?>> windows = new ArrayList<>();
     private final List<QuerySpec<?, ?>> queries = new ArrayList<>();
     private final List<StateLifecycle.Erasure<?>> erasures = new ArrayList<>();
+    private final List<String> droppedStores = new ArrayList<>();
+    private final List<Topic<?, ?>> droppedTopics = new ArrayList<>();
+    private final List<StateLifecycle.Migration> migrations = new ArrayList<>();
     private final Set<String> declarations = new HashSet<>();
     private final Map<Topic<?, ?>, List<Resource>> inputUses = new HashMap<>();
     private final Map<String, List<Resource>> handlerUses = new HashMap<>();
@@ -302,6 +306,69 @@ public final class ApplicationBuilder {
         return this;
     }
 
+    /**
+     * Deletes the store, timers or windows {@code name} of an earlier version, for good, once all workers have this declaration. Until then
+     * this worker runs no task. Its timers and windows never reach their handlers.
+     */
+    public ApplicationBuilder dropStore(String name) {
+        Arguments.checkName("store", name);
+        droppedStores.add(name);
+        return this;
+    }
+
+    /** Ends the use of an output, an input or a stage of an earlier version, once all workers have this declaration. The topic is not deleted. */
+    public ApplicationBuilder dropTopic(Topic<?, ?> topic) {
+        droppedTopics.add(topic);
+        return this;
+    }
+
+    /**
+     * Gives the entries that an earlier version has stored as {@code former} the time to live of {@code current}, once all workers have this
+     * declaration. An added one counts from that moment, and a changed one from each entry's last write. No expired entry returns.
+     */
+    public <K, V> ApplicationBuilder migrateStore(KeyValueSpec<K, V> former, KeyValueSpec<K, V> current) {
+        LifecycleChecks.checkMigration(former, current);
+        return addMigration(new StateLifecycle.Migration(former, current, null));
+    }
+
+    /**
+     * Like {@link #migrateStore(KeyValueSpec, KeyValueSpec)}, and converts each value. The task keeps processing, and sees only converted values.
+     *
+     * @param function can be called many times for an entry, and must depend on its arguments alone. A result of null deletes the entry. If it
+     *     throws, the task halts and the entry is kept
+     */
+    public <K, U, V> ApplicationBuilder migrateStore(
+            KeyValueSpec<K, U> former, KeyValueSpec<K, V> current, BiFunction<K, U, @Nullable V> function) {
+        LifecycleChecks.checkMigration(former, current);
+        return addMigration(new StateLifecycle.Migration(
+                former,
+                current,
+                new StateLifecycle.Converter<>(
+                        current.keySerde(), former.valueSerde(), current.valueSerde(), function)));
+    }
+
+    /** Gives the open windows of {@code former} the grace period of {@code current}, once all workers have this declaration. No closed window opens again. */
+    public <K, V> ApplicationBuilder migrateWindows(WindowSpec<K, V> former, WindowSpec<K, V> current) {
+        LifecycleChecks.checkMigration(former, current);
+        return addMigration(new StateLifecycle.Migration(former, current, null));
+    }
+
+    /** Like {@link #migrateWindows(WindowSpec, WindowSpec)}, and converts each value as {@link #migrateStore(KeyValueSpec, KeyValueSpec, BiFunction)} does. */
+    public <K, U, V> ApplicationBuilder migrateWindows(
+            WindowSpec<K, U> former, WindowSpec<K, V> current, BiFunction<K, U, @Nullable V> function) {
+        LifecycleChecks.checkMigration(former, current);
+        return addMigration(new StateLifecycle.Migration(
+                former,
+                current,
+                new StateLifecycle.Converter<>(
+                        current.keySerde(), former.valueSerde(), current.valueSerde(), function)));
+    }
+
+    private ApplicationBuilder addMigration(StateLifecycle.Migration migration) {
+        migrations.add(migration);
+        return this;
+    }
+
     /** Adds a query for {@link dev.attest.RunningWorker#runQuery}. */
     public ApplicationBuilder addQuery(QuerySpec<?, ?> spec) {
         addDeclaration("query " + spec.name());
@@ -354,10 +421,14 @@ public final class ApplicationBuilder {
                         maxDelay,
                         requiresDeterminism),
                 Collections.unmodifiableSortedMap(new TreeMap<>(settings)),
-                new StateLifecycle(List.copyOf(erasures)));
+                new StateLifecycle(
+                        List.copyOf(erasures),
+                        List.copyOf(droppedStores),
+                        List.copyOf(droppedTopics),
+                        List.copyOf(migrations)));
         checkOrder(application);
         inputs.forEach(input -> checkPartitionCount(input, application));
-checkErasures(application);
+        LifecycleChecks.checkApplication(application);
         return application;
     }
 
@@ -372,27 +443,6 @@ checkErasures(application);
                     "input " + input.topic().name() + " has any partition count, so its keys can be in"
                             + " any task. It cannot be a stage, materialized, PRIORITY or HELD, or have checkPartitioning()");
         }
-    }
-
-        
-
-    private void checkErasures(Application application) {
-        for (StateLifecycle.Erasure<?> erasure : erasures) {
-            if (!listStores().contains(erasure.store())) {
-                throw new IllegalArgumentException(
-                        "addErasure() names store " + erasure.store().name() + ", which is not declared");
-            }
-            if (inputs.stream().anyMatch(application::isStage)) {
-                throw new IllegalArgumentException("addErasure() needs an application without a repartition stage");
-            }
-        }
-    }
-
-    private List<StoreSpec> listStores() {
-        List<StoreSpec> specs = new ArrayList<>(stores);
-        timers.forEach(binding -> specs.add(binding.spec()));
-        windows.forEach(binding -> specs.add(binding.spec()));
-        return specs;
     }
 
     private void checkOrder(Application application) {

@@ -17,6 +17,12 @@ final class Arguments {
         }
     }
 
+    static void checkVersion(int version) {
+        if (version < 1) {
+            throw new IllegalArgumentException("version is " + version + "; expected 1 or more");
+        }
+    }
+
     static void checkDuration(String parameter, Duration value, long minimumMs) {
         if (value.compareTo(Duration.ofMillis(minimumMs)) < 0 || value.compareTo(MAX_DURATION) > 0) {
             throw new IllegalArgumentException(parameter + " is " + value + "; expected " + minimumMs + " ms to "

@@ -2,13 +2,17 @@ package dev.attest.control;
 
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Identity;
+import dev.attest.program.Retirements;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +24,20 @@ import org.jspecify.annotations.Nullable;
  * earlier agreement, however late a worker reads the control topic.
  *
  * <p>A store that a rollback removes stays in the state, unchanged. It then misses records, so a later definition that
- * has the same store again gets an empty one, under a stored name with the next generation number.
+ * has the same store again gets an empty one, under a stored name with the next generation number. Tasks empty a
+ * store that a definition {@linkplain Retirements retires}: they delete its entries, or move them to its successor.
  */
 public final class Agreement {
     private final List<Logged<Definition>> history;
     private final long offset;
     private final Definition definition;
     private final Map<String, String> storedNames = new HashMap<>();
+
+    /** The declared names of the former stores whose remaining entries belong to a current one. */
+    private final Set<String> migratedStores = new TreeSet<>();
+
+    private final Set<String> droppedStoredNames = new TreeSet<>();
+
     private final SortedMap<String, StoreDefinition> storedStores = new TreeMap<>();
 
     /**
@@ -44,14 +55,17 @@ public final class Agreement {
         for (Logged<Definition> epoch : history) {
             for (StoreDefinition store : epoch.value().stores().values()) {
                 StoreDefinition previous = previousStores.get(store.name());
-                if (previous == null || previous.kind() != store.kind()) {
+                // A migration back continues with the entries that have not left the store.
+                if ((previous == null || previous.kind() != store.kind()) && !migratedStores.remove(store.name())) {
                     int generation = generations.merge(store.name(), 1, Integer::sum);
                     storedNames.put(store.name(), store.name() + (generation == 1 ? "" : "#generation-" + generation));
                 }
                 addStoredStore(store);
             }
+            applyRetirements(previousStores.keySet(), epoch.value());
             previousStores = epoch.value().stores();
         }
+        migratedStores.forEach(name -> storedNames.put(Retirements.formatFormerName(name), getStoredName(name)));
         definition = getRecordedDefinition()
                 .withWindows(store -> Math.max(
                         store.windowSeconds(),
@@ -60,6 +74,31 @@ public final class Agreement {
                         .mapToLong(other -> other.getWindowSeconds(store))
                         .reduce(store.windowSeconds(), Math::max));
         definition.stores().values().forEach(this::addStoredStore);
+    }
+
+    /** Only a store that was in use until {@code next} can be migrated. Any other has missed records. */
+    private void applyRetirements(Set<String> previousNames, Definition next) {
+        previousNames.stream()
+                .filter(name -> next.retirements().successors().containsKey(name))
+                .forEach(migratedStores::add);
+        migratedStores.removeIf(name -> next.stores().keySet().stream()
+                .map(Retirements::getBaseName)
+                .noneMatch(Retirements.getBaseName(name)::equals));
+        storedStores.keySet().stream()
+                .filter(name -> next.retirements().dropsStore(name.replaceFirst("#generation-\\d+$", "")))
+                .forEach(droppedStoredNames::add);
+    }
+
+    /** Returns the declared names of the former stores whose entries tasks move to a current one. */
+    public List<String> listMigratedStores() {
+        return List.copyOf(migratedStores);
+    }
+
+    /** Returns the stores whose entries tasks delete, under their stored names. */
+    public List<StoreDefinition> listDroppedStores() {
+        return droppedStoredNames.stream()
+                .map(name -> Objects.requireNonNull(storedStores.get(name)))
+                .toList();
     }
 
     private void addStoredStore(StoreDefinition store) {
@@ -110,13 +149,17 @@ public final class Agreement {
         return List.copyOf(storedStores.values());
     }
 
-    /** Returns the history, with only the last of consecutive definitions that have the same topics and stores. */
+    /** Returns the history, with only the last of consecutive definitions that have the same topics, stores and retirements. */
     List<Definition> listDistinctDefinitions() {
         return IntStream.range(0, history.size())
                 .filter(index -> index == history.size() - 1
                         || !history.get(index)
                                 .value()
-                                .hasSameParts(history.get(index + 1).value()))
+                                .hasSameParts(history.get(index + 1).value())
+                        || !history.get(index)
+                                .value()
+                                .retirements()
+                                .equals(history.get(index + 1).value().retirements()))
                 .mapToObj(index -> history.get(index).value())
                 .toList();
     }
@@ -163,7 +206,7 @@ public final class Agreement {
                 && history.stream().anyMatch(epoch -> epoch.value().topics().containsKey(topic));
     }
 
-    /** Returns why {@code next} may not follow, or null if it is an addition or a rollback to an earlier definition. */
+    /** Returns why {@code next} may not follow, or null if it is a rollback to an earlier definition, or retires all that it lacks. */
     @Nullable
     String findConflict(Definition next) {
         if (next.listPartsMissingFrom(definition).isEmpty()
@@ -172,12 +215,14 @@ public final class Agreement {
         }
         for (Map.Entry<String, Definition.TopicRole> topic : definition.topics().entrySet()) {
             Definition.TopicRole role = next.topics().get(topic.getKey());
-            if (role != topic.getValue()) {
+            if (role != topic.getValue() && !next.retirements().droppedTopics().contains(topic.getKey())) {
                 return "it has used topic " + topic.getKey() + " as "
                         + topic.getValue().getLabel() + ", which this worker "
                         + (role == null ? "does not name" : "uses as " + role.getLabel());
             }
         }
-        return Identities.findStoreChange(definition.stores(), next.stores());
+        Map<String, StoreDefinition> keptStores = new TreeMap<>(definition.stores());
+        keptStores.keySet().removeIf(next.retirements()::retiresStore);
+        return Identities.findStoreChange(keptStores, next.stores());
     }
 }

@@ -22,6 +22,7 @@ import dev.attest.control.ControlRecord.TaskProducers;
 import dev.attest.program.AppliedSettings;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
+import dev.attest.program.Retirements;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
@@ -114,6 +115,9 @@ public final class ControlCodec {
             new RecordCodec<>(ControlRecord.ErasureReport.class);
     private static final RecordCodec<ControlRecord.CommittedErasure> COMMITTED_ERASURE_CODEC =
             new RecordCodec<>(ControlRecord.CommittedErasure.class);
+
+    private static final TaggedFields.Tag DEFINITION_RETIREMENTS = TaggedFields.Tag.createOptional(2);
+    private static final RecordCodec<Retirements> RETIREMENTS_CODEC = new RecordCodec<>(Retirements.class);
 
     private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
 
@@ -331,6 +335,11 @@ public final class ControlCodec {
             writer.writeTagged(
                     DEFINITION_SETTINGS, field -> field.writeBytes(SETTINGS_CODEC.encode(definition.settings())));
         }
+        if (!definition.retirements().equals(Retirements.NONE)) {
+            writer.writeTagged(
+                    DEFINITION_RETIREMENTS,
+                    field -> field.writeBytes(RETIREMENTS_CODEC.encode(definition.retirements())));
+        }
     }
 
     private static void writeStores(WireWriter writer, SortedMap<String, StoreDefinition> stores) {
@@ -511,13 +520,17 @@ public final class ControlCodec {
                 readMap(reader, name -> reader.readEnum(Definition.TopicRole.class)),
                 readStores(reader),
                 reader.readEnum(Partitioner.class),
-                AppliedSettings.NONE);
+                AppliedSettings.NONE,
+                Retirements.NONE);
     }
 
     private static Definition addTaggedFields(Definition definition, WireReader reader) {
-        return definition.withSettings(
-                reader.readTagged(DEFINITION_SETTINGS, field -> SETTINGS_CODEC.decode(field.readBytes()))
-                        .orElse(AppliedSettings.NONE));
+        return definition
+                .withSettings(reader.readTagged(DEFINITION_SETTINGS, field -> SETTINGS_CODEC.decode(field.readBytes()))
+                        .orElse(AppliedSettings.NONE))
+                .withRetirements(
+                        reader.readTagged(DEFINITION_RETIREMENTS, field -> RETIREMENTS_CODEC.decode(field.readBytes()))
+                                .orElse(Retirements.NONE));
     }
 
     private static SortedMap<String, StoreDefinition> readStores(WireReader reader) {

@@ -4,6 +4,7 @@ import dev.attest.api.Partitioner;
 import dev.attest.log.Topics;
 import dev.attest.program.AppliedSettings;
 import dev.attest.program.Program;
+import dev.attest.program.Retirements;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.Set;
@@ -13,12 +14,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
-/** What an application's workers must agree on: each topic's role, the stores with their windows, the partitioner and the settings. */
+/** What an application's workers must agree on: each topic's role, the stores with their windows, the partitioner, the settings and the retirements. */
 public record Definition(
         SortedMap<String, TopicRole> topics,
         SortedMap<String, StoreDefinition> stores,
         Partitioner partitioner,
-        AppliedSettings settings) {
+        AppliedSettings settings,
+        Retirements retirements) {
     /** What the tasks do with a topic. A dead-letter topic is an output. */
     public enum TopicRole {
         INPUT("input"),
@@ -39,7 +41,8 @@ public record Definition(
     public static Definition fromProgram(Program program) {
         return create(program.getTopics(), program.getStores())
                 .withPartitioner(program.getPartitioner())
-                .withSettings(program.getSettings());
+                .withSettings(program.getSettings())
+                .withRetirements(program.getRetirements());
     }
 
     /** Describes an application that does not check its partitioning, and has no settings. */
@@ -51,24 +54,29 @@ public record Definition(
                         topic, topics.inputs().contains(topic) ? TopicRole.INPUT_AND_OUTPUT : TopicRole.OUTPUT));
         SortedMap<String, StoreDefinition> storesByName = new TreeMap<>();
         stores.forEach(store -> storesByName.put(store.name(), store));
-        return new Definition(roles, storesByName, Partitioner.ANY, AppliedSettings.NONE);
+        return new Definition(roles, storesByName, Partitioner.ANY, AppliedSettings.NONE, Retirements.NONE);
     }
 
     public Definition withPartitioner(Partitioner value) {
-        return new Definition(topics, stores, value, settings);
+        return new Definition(topics, stores, value, settings, retirements);
     }
 
     public Definition withSettings(AppliedSettings value) {
-        return new Definition(topics, stores, partitioner, value);
+        return new Definition(topics, stores, partitioner, value, retirements);
+    }
+
+    public Definition withRetirements(Retirements value) {
+        return new Definition(topics, stores, partitioner, settings, value);
     }
 
     /**
      * Returns whether a worker with this definition can run tasks under {@code agreed}, and leave their state valid for the
-     * other workers. It may have other outputs.
+     * other workers. It may have other outputs, but waits for the agreement to drop one.
      */
     boolean canRunUnder(Definition agreed) {
         return partitioner == agreed.partitioner
                 && settings.equals(agreed.settings)
+                && retirements.droppedTopics().stream().noneMatch(topic -> agreed.topics.containsKey(topic))
                 && removeOutputs().hasSameParts(agreed.removeOutputs());
     }
 
@@ -135,12 +143,16 @@ public record Definition(
             changes.add("changes the partitioner from " + previous.partitioner + " to " + partitioner);
         }
         settings.describeChanges(previous.settings).forEach(changes::add);
+        if (!retirements.equals(previous.retirements)) {
+            changes.add("declares other drops or migrations");
+        }
         return changes.isEmpty() ? "changes nothing" : String.join(", ", changes);
     }
 
     /** Returns the part of this definition that has the given names. */
     Definition retainParts(Set<String> topicNames, Set<String> storeNames) {
-        Definition part = new Definition(new TreeMap<>(topics), new TreeMap<>(stores), partitioner, settings);
+        Definition part =
+                new Definition(new TreeMap<>(topics), new TreeMap<>(stores), partitioner, settings, retirements);
         part.topics.keySet().retainAll(topicNames);
         part.stores.keySet().retainAll(storeNames);
         return part;
@@ -151,7 +163,7 @@ public record Definition(
         SortedMap<String, StoreDefinition> changed = new TreeMap<>();
         stores.forEach((name, store) ->
                 changed.put(name, new StoreDefinition(name, store.kind(), computeSeconds.applyAsLong(store))));
-        return new Definition(topics, changed, partitioner, settings);
+        return new Definition(topics, changed, partitioner, settings, retirements);
     }
 
     private SortedSet<String> listParts() {

@@ -73,7 +73,7 @@ final class IdentityRegistration implements AutoCloseable {
     static ConfigurationException createRefusal(Topics topics, String conflict) {
         return new ConfigurationException(
                 "Cannot join application '" + topics.applicationId() + "': " + conflict
-                        + ". Topics and stores can be added, and an addition rolled back, but not otherwise removed or changed; restore the definition, use another application ID, or run 'attest reset'");
+                        + ". To remove or change a topic or a store, declare that with dropTopic(), dropStore(), migrateStore() or migrateWindows(). Otherwise restore the definition, use another application ID, or run 'attest reset'");
     }
 
     @Nullable

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  */
 public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
     static final String STORE_REMOVAL_ADVICE = "Start a worker that has the stores, or run"
-            + " 'attest upgrade remove --absent' to complete the rollback, which gives up their content";
+            + " 'attest upgrade remove --absent' to complete the rollback, drop or migration, which cannot be undone";
 
     private static final int MAX_LISTED_WORKER_COUNT = 5;
 

@@ -14,6 +14,7 @@ import dev.attest.program.EventTimeState;
 import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.Program;
+import dev.attest.program.Retirements;
 import dev.attest.program.StageOffsets;
 import dev.attest.program.TaskAnswer;
 import dev.attest.store.CommitPoint;
@@ -126,6 +127,7 @@ public final class ApplicationProgram implements Program {
                         || !topics.unkeyed().isEmpty()
                         || !application.settings().isEmpty()
                         || hasStart
+                        || !getRetirements().equals(Retirements.NONE)
                 ? FeatureLevel.LEVEL_4
                 : FeatureLevel.MINIMUM;
     }
@@ -138,6 +140,11 @@ public final class ApplicationProgram implements Program {
     @Override
     public boolean supportsErasure() {
         return !application.lifecycle().erasures().isEmpty();
+    }
+
+    @Override
+    public Retirements getRetirements() {
+        return StoreLayout.listRetirements(application, topics.applicationId());
     }
 
     @Override
@@ -248,7 +255,8 @@ public final class ApplicationProgram implements Program {
 
     private CommittedState openView(StateReader reader, @Nullable CommitPoint commit, AccessScope access) {
         access.enter();
-        return new CommittedView(topics.applicationId(), stores, reader, commit, access);
+        return new CommittedView(
+                topics.applicationId(), application.lifecycle().migrations(), stores, reader, commit, access);
     }
 
     private static void checkTopicNames(Topics topics) {

@@ -3,6 +3,7 @@ package dev.attest.execution;
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.ReadOnlyKeyValueStore;
+import dev.attest.api.StateLifecycle;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.program.RecordCounts;
@@ -30,6 +31,7 @@ final class CommittedView implements CommittedState {
 
     CommittedView(
             String applicationId,
+            List<StateLifecycle.Migration> declared,
             List<StoreDefinition> definitions,
             StateReader reader,
             @Nullable CommitPoint commit,
@@ -39,8 +41,15 @@ final class CommittedView implements CommittedState {
         sequence = commit == null ? 0 : commit.header().sequence();
         progress = commit == null ? InputProgress.INITIAL : commit.header().progress();
         time = TaskTime.readCommitted(progress);
+        // A store that the state lacks is empty.
+        var migrations = new StoreMigrations(
+                applicationId,
+                declared,
+                progress,
+                name -> new ReadOnlyEntries(reader.getKeyValueStore(name)),
+                name -> true);
         stores = new TypedStores(
-                applicationId, definitions, name -> new ReadOnlyEntries(reader.getKeyValueStore(name)), time, access);
+                applicationId, definitions, migrations::getStore, migrations::getClosedEndMs, time, access);
     }
 
     @Override

@@ -2,13 +2,19 @@ package dev.attest.execution;
 
 import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
+import dev.attest.api.StateLifecycle;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
+import dev.attest.program.Retirements;
 import dev.attest.store.StoreDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Maps the application's stores to the task store's. A stored name carries every part of a definition that existing
@@ -47,7 +53,7 @@ final class StoreLayout {
     }
 
     static String getName(KeyValueSpec<?, ?> spec) {
-        return spec.timeToLive() == null ? spec.name() : spec.name() + "#time-to-live";
+        return formatVersion(spec, spec.version()) + (spec.timeToLive() == null ? "" : "#time-to-live");
     }
 
     /** Returns the name of the store that has the entries of {@code spec}. */
@@ -66,12 +72,38 @@ final class StoreLayout {
     }
 
     static String getName(WindowSpec<?, ?> spec) {
-        return spec.name() + "#windows(size=" + spec.size().toMillis() + "ms,advance="
-                + spec.advance().toMillis() + "ms,grace=" + spec.grace().toMillis() + "ms)";
+        return formatVersion(spec, spec.version()) + "#windows(size="
+                + spec.size().toMillis() + "ms,advance=" + spec.advance().toMillis() + "ms,grace="
+                + spec.grace().toMillis() + "ms)";
     }
 
     static String getExpiryIndexName(KeyValueSpec<?, ?> spec) {
-        return spec.name() + "#time-to-live-index";
+        return formatVersion(spec, spec.version()) + "#time-to-live-index";
+    }
+
+    private static String formatVersion(StoreSpec spec, int version) {
+        return version == 1 ? spec.name() : spec.name() + "#version=" + version;
+    }
+
+    /** Returns the declarations of {@code application} under the names of the task store. */
+    static Retirements listRetirements(Application application, String applicationId) {
+        SortedSet<String> droppedStores = new TreeSet<>(application.lifecycle().droppedStores());
+        SortedMap<String, String> successors = new TreeMap<>();
+        for (StateLifecycle.Migration migration : application.lifecycle().migrations()) {
+            if (successors.put(getName(migration.former()), getName(migration.current())) != null) {
+                throw new IllegalArgumentException("two migrations start from store " + getName(migration.former()));
+            }
+            if (migration.former() instanceof KeyValueSpec<?, ?> spec && spec.timeToLive() != null) {
+                droppedStores.add(getExpiryIndexName(spec));
+            }
+        }
+        return new Retirements(
+                List.copyOf(droppedStores),
+                application.lifecycle().droppedTopics().stream()
+                        .map(topic -> topic.resolveName(applicationId))
+                        .sorted()
+                        .toList(),
+                successors);
     }
 
     private static StoreDefinition defineKeyValue(String name) {

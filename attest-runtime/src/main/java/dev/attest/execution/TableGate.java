@@ -263,8 +263,8 @@ final class TableGate implements AutoCloseable {
                 inputs.forEach(each -> getLoad(each).setFirstLoad(false));
             } else if (!context.progress().positions().containsKey(input.getTopic())
                     && input.getQueue().getFreshness().needsCheck()) {
-                var page = context.state()
-                        .getKeyValueStore(StoreLayout.getName(store))
+                var page = scope.getMigrations()
+                        .getStore(StoreLayout.getName(store))
                         .scanPage(Scans.FIRST_KEY, null, 1, 0);
                 getLoad(input).setFirstLoad(page.entries().isEmpty() && page.nextKey() == null);
             }

@@ -83,7 +83,7 @@ final class TableReload implements AutoCloseable {
             return false;
         }
         hasWritten = inputIndex == inputs.size();
-        KeyValueBuffer entries = context.state().getKeyValueStore(StoreLayout.getName(store));
+        KeyValueBuffer entries = scope.getMigrations().getStore(StoreLayout.getName(store));
         if (nextKey != null && keyBytes < MAX_KEY_BYTES) {
             ScanPage page = entries.scanPage(nextKey, null, STEP_SIZE, 0);
             page.entries().forEach(entry -> {
@@ -159,7 +159,7 @@ final class TableReload implements AutoCloseable {
         }
         KeyValueSpec<K, V> table = Objects.requireNonNull(binding.findMaterializedStore());
         byte[] stored = Objects.requireNonNull(
-                context.state().getKeyValueStore(StoreLayout.getName(store)).get(key));
+                scope.getMigrations().getStore(StoreLayout.getName(store)).get(key));
         Boolean differs = record.callSerdes(() -> {
             StoreCodec<V> values = scope.getStores().bind(table, table.valueSerde());
             V value = record.deserialize(binding.topic().valueSerde(), bytes);

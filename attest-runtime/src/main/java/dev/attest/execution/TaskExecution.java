@@ -149,6 +149,10 @@ final class TaskExecution implements Execution {
             }
             StatePartitionCheck partitionCheck = scope.findPartitionCheck();
             boolean hasWorked = partitionCheck != null && partitionCheck.scanSlice();
+            if (!scope.getMigrations().isComplete()) {
+                slices.setUndrainedWork(scope.getMigrations().movePage(scope) || slices.hasUndrainedWork());
+                hasWorked = true;
+            }
             resizeGates.forEach(ResizeGate::checkEvidence);
             for (InputRunner<?, ?> input : runners) {
                 input.getChecks().resetTimestampLimit();
@@ -309,7 +313,7 @@ final class TaskExecution implements Execution {
             drainedProgress = new AppliedSettings(application.settings()).saveField(drainedProgress);
         }
         drainedProgress = SkippedInput.removePassed(drainedProgress);
-        drainedProgress = Lookback.removePassed(drainedProgress);
+        drainedProgress = scope.getMigrations().saveField(Lookback.removePassed(drainedProgress));
         slices.setUndrainedWork(false);
         inputs.forEach(input -> input.getQueue().markPosition());
         return new Staged(

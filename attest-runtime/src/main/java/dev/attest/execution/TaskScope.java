@@ -59,6 +59,7 @@ final class TaskScope implements TaskContext {
     private final Map<String, Handover> handoversByName = new HashMap<>();
     private final List<String> inputTopics;
     private final List<StoreDefinition> windowedSets;
+    private final StoreMigrations migrations;
     private final TypedStores stores;
     private final TaskTime time;
     private final TimeJumpReporter jumpReporter;
@@ -86,6 +87,13 @@ final class TaskScope implements TaskContext {
         taskCount = Destination.describeTopic(context, topics.getChangelog()).getPartitionCount();
         inputLayout = new InputLayout(topics, taskCount, context);
         time = new TaskTime(context.progress(), transaction);
+        migrations = new StoreMigrations(
+                applicationId,
+                application.lifecycle().migrations(),
+                context.progress(),
+                context.state()::getKeyValueStore,
+                name -> definitions.stream()
+                        .anyMatch(definition -> definition.name().equals(name)));
         lateRecords = new LateRecords(
                 context.progress(),
                 transaction,
@@ -99,7 +107,8 @@ final class TaskScope implements TaskContext {
         windowedSets = definitions.stream()
                 .filter(definition -> definition.kind() == StoreDefinition.Kind.WINDOWED_SET)
                 .toList();
-        stores = new TypedStores(applicationId, definitions, this::getEntries, time, getAccess());
+        stores = new TypedStores(
+                applicationId, definitions, this::getEntries, migrations::getClosedEndMs, time, getAccess());
         partitionCheck = application.partitionCheck() == null
                 ? null
                 : new StatePartitionCheck(application.partitionCheck(), this, taskCount, context);
@@ -417,6 +426,10 @@ final class TaskScope implements TaskContext {
         return outputs;
     }
 
+    StoreMigrations getMigrations() {
+        return migrations;
+    }
+
     TypedStores getStores() {
         return stores;
     }
@@ -427,7 +440,7 @@ final class TaskScope implements TaskContext {
 
     /** Routes all writes to the store {@code name} through a new queue. Must precede every other use of that store. */
     DueQueue openQueue(String name) {
-        DueQueue queue = new DueQueue(context.state().getKeyValueStore(name), Scans.FIRST_KEY, null);
+        DueQueue queue = new DueQueue(migrations.getStore(name), Scans.FIRST_KEY, null);
         entriesByName.put(name, new PendingEntries(queue, transaction));
         return queue;
     }
@@ -482,6 +495,6 @@ final class TaskScope implements TaskContext {
 
     KeyValueBuffer getEntries(String name) {
         return entriesByName.computeIfAbsent(
-                name, absent -> new PendingEntries(context.state().getKeyValueStore(name), transaction));
+                name, absent -> new PendingEntries(migrations.getStore(name), transaction));
     }
 }

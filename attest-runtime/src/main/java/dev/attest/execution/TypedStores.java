@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.serialization.Serde;
 
 /** Creates the typed views of a task's stores, for user code that processes input or reads committed state. */
@@ -21,6 +22,7 @@ final class TypedStores {
     private final Function<String, KeyValueBuffer> keyValueStores;
     private final Map<String, VersionedTable> versionedTables = new HashMap<>();
     private final Map<String, Function<KeyValueBuffer, KeyValueBuffer>> filters = new HashMap<>();
+    private final ToLongFunction<WindowSpec<?, ?>> closedEndsMs;
     private final TaskTime time;
     private final AccessScope access;
 
@@ -28,8 +30,10 @@ final class TypedStores {
             String applicationId,
             List<StoreDefinition> definitions,
             Function<String, KeyValueBuffer> keyValueStores,
+            ToLongFunction<WindowSpec<?, ?>> closedEndsMs,
             TaskTime time,
             AccessScope access) {
+        this.closedEndsMs = closedEndsMs;
         this.applicationId = applicationId;
         this.definitions = definitions;
         this.keyValueStores = keyValueStores;
@@ -87,6 +91,7 @@ final class TypedStores {
                 bind(spec, spec.keySerde()),
                 bind(spec, spec.valueSerde()),
                 spec,
+                closedEndsMs.applyAsLong(spec),
                 time.getStoreTime(spec.name()),
                 lateListener);
     }

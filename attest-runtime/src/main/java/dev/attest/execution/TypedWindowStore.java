@@ -28,6 +28,7 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
     private final long sizeMs;
     private final long advanceMs;
     private final long graceMs;
+    private final long closedEndMs;
     private final WindowSpec<K, V> spec;
     private final TaskTime.StoreTime time;
     private final LateListener lateListener;
@@ -37,8 +38,10 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
             StoreCodec<K> keys,
             StoreCodec<V> values,
             WindowSpec<K, V> spec,
+            long closedEndMs,
             TaskTime.StoreTime time,
             LateListener lateListener) {
+        this.closedEndMs = closedEndMs;
         this.queue = queue;
         this.keys = keys;
         this.values = values;
@@ -57,7 +60,7 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
         long minStartMs = Math.max(sizeMs - 1, timestampMs) - sizeMs + 1;
         long startMs = lastStartMs;
         for (long timeMs = time.getTimeMs();
-                startMs >= minStartMs && getCloseMs(startMs) > timeMs;
+                startMs >= minStartMs && getCloseMs(startMs) > timeMs && startMs + sizeMs > closedEndMs;
                 startMs -= advanceMs) {
             byte[] queueKey = TimePrefix.prepend(getCloseMs(startMs), keyBytes);
             V value = readValue(queueKey);

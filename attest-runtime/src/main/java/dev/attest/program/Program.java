@@ -36,6 +36,10 @@ public interface Program {
         return false;
     }
 
+    default Retirements getRetirements() {
+        return Retirements.NONE;
+    }
+
     default boolean hasOrderedStages() {
         return false;
     }

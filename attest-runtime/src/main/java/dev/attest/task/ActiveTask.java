@@ -71,6 +71,7 @@ final class ActiveTask implements Participant {
     private final TaskAudit audit;
     private final TaskSnapshots snapshots;
     private final TaskErasures erasures;
+    private final RetiredStores retiredStores;
     private final int maxPartBytes;
     private final SortedMap<String, UUID> inputIds;
     private final ControlAttributes controlAttributes;
@@ -143,7 +144,9 @@ final class ActiveTask implements Participant {
                         context.program().listInternalStores(level, progress).stream(),
                         TaskErasures.listStores(changelog.partition(), store, context).stream())
                 .toList();
-        buffer = AgreedStores.mapNames(state.takeBuffer(internalStores), agreement);
+        WriteBuffer stored = state.takeBuffer(internalStores);
+        retiredStores = new RetiredStores(stored, agreement, context.program().getRetirements());
+        buffer = AgreedStores.mapNames(stored, agreement);
         buffer.setSweepBudget(host.getCommitCycle().getSweepBudget());
 
         Changelog source =
@@ -161,9 +164,12 @@ final class ActiveTask implements Participant {
                 .retainDeadLetterTopic(agreement.getDefinition().topics().keySet());
         inputIds = InputTopicIds.getIds(program.getTopics().inputs(), progress, state.getDescription());
         watermarks = context.queries().openWatermarks(changelog.partition(), claim.getClaimOffset(), host);
-        execution = program.withStores(
-                        Stream.concat(agreement.getDefinition().stores().values().stream(), internalStores.stream())
-                                .toList())
+        execution = program.withStores(Stream.of(
+                                agreement.getDefinition().stores().values().stream(),
+                                internalStores.stream(),
+                                RetiredStores.streamFormerStores(agreement))
+                        .flatMap(stores -> stores)
+                        .toList())
                 .startExecution(new ExecutionContext(
                         changelog.partition(),
                         buffer,
@@ -318,9 +324,10 @@ final class ActiveTask implements Participant {
             return false;
         }
         try {
+            boolean hasDeleted = retiredStores.runSlice();
             boolean hasWorked = execution.processInput();
             failures.checkRecovery(execution, hasWorked);
-            return hasWorked;
+            return hasWorked || hasDeleted;
         } catch (ProcessingException e) {
             if (!failures.scheduleRetry(e)) {
                 throw e;
@@ -375,6 +382,7 @@ final class ActiveTask implements Participant {
 
     private boolean needsCommit() {
         return hasUnsealedStart
+                || retiredStores.hasUnsealedWrites()
                 || execution.hasStagedProgress()
                 || watermarks.hasUnreportedProbe()
                 || snapshots.getCommitter().needsCommit();
@@ -445,6 +453,7 @@ final class ActiveTask implements Participant {
                 Execution.Staged staged = execution.drain();
                 hasUnsealedRewind = false;
                 hasUnsealedStart = false;
+                retiredStores.recordSeal();
                 FeatureLevel sealLevel = context.ownership().control().getFeatureLevel();
                 hasSealedTimeline = sealLevel.isAtLeast(FeatureLevel.LEVEL_4);
                 outputs = staged.outputs();

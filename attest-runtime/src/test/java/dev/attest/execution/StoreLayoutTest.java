@@ -38,6 +38,7 @@ class StoreLayoutTest {
                 "test",
                 StoreLayout.listDefinitions(application),
                 name -> new RecordingStore(name, writes),
+                spec -> Long.MIN_VALUE,
                 new TaskTime(new InputProgress(new TreeMap<>(), 1), null),
                 enterScope());
 
