@@ -11,6 +11,7 @@ import dev.attest.log.LogReader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.Topics;
+import dev.attest.plan.RefusalException;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.SnapshotSettings;
@@ -123,9 +124,13 @@ public final class ChangelogSource implements AutoCloseable {
     /** Returns the offset of the first commit that the state at {@code commit} needs and the changelog should have. */
     long findFirstCommitOffset(int partition, CommitHeader commit) {
         long logStart = getOffsets(partition).start();
-        return SnapshotCatalog.findNeeded(commit, logStart) == null
-                ? commit.rebuildStart().offset()
-                : logStart;
+        if (SnapshotCatalog.findNeeded(commit, logStart) != null) {
+            return logStart;
+        } else if (commit.rebuildStart().offset() < logStart) {
+            throw new RefusalException(
+                    "the changelog has deleted a part of the state of task " + partition + ". Reseed it first");
+        }
+        return commit.rebuildStart().offset();
     }
 
     public OffsetRange getOffsets(int partition) {

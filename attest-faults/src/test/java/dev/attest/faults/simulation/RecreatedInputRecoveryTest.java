@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.HaltNote;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Total;
@@ -15,6 +17,7 @@ import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,17 @@ class RecreatedInputRecoveryTest extends PaymentRecoveryTestBase {
         runAction(RecoveryTestBase::resumeTask);
 
         assertNextTotal(104);
+    }
+
+    @Test
+    void stateThatTheChangelogHasDeletedIsNotComparedWithTheResults() {
+        recreateTopic(input);
+        changelog.deleteBefore(readDiskCommit().rebuildStart().offset() + 1);
+        publishHalt(new ControlRecord.Halt(0, "a worker's finding").withNotes(Set.of(HaltNote.DIVERGED)));
+        runAction(Repin::replaceIdentity);
+
+        assertThatThrownBy(() -> runAction(RecoveryTestBase::resumeTask))
+                .hasMessageContaining("has deleted a part of the state");
     }
 
     @Test
