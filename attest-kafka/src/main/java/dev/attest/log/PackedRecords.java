@@ -86,16 +86,40 @@ public final class PackedRecords extends AbstractCollection<ProducerRecord<byte[
             byte @Nullable [] key,
             byte @Nullable [] value,
             Header[] headers) {
+        beginRecord(topic, partition, computeContentBytes(key, value, headers));
+        RecordSpan.writeRecord(buffer, lastTopicIndex, partition, timestampMs, key, value, headers);
+    }
+
+    /** Adds a record without headers whose key and value are ranges. */
+    public void addRecord(
+            String topic,
+            int partition,
+            long timestampMs,
+            byte[] key,
+            int keyStart,
+            int keyLength,
+            byte[] value,
+            int valueStart,
+            int valueLength) {
+        beginRecord(topic, partition, (long) keyLength + valueLength);
+        int start = RecordSpan.beginRecord(buffer, lastTopicIndex, partition, timestampMs);
+        RecordSpan.writeField(key, keyStart, keyLength, buffer);
+        RecordSpan.writeField(value, valueStart, valueLength, buffer);
+        // The header count.
+        buffer.put((byte) 0);
+        RecordSpan.endRecord(buffer, start);
+    }
+
+    private void beginRecord(String topic, int partition, long contentBytes) {
         if (partition != lastPartition || !topic.equals(lastTopic)) {
             selectPartition(topic, partition);
         }
-        int maxRecordBytes = Math.toIntExact(RecordSpan.MAX_OVERHEAD_BYTES + computeContentBytes(key, value, headers));
+        int maxRecordBytes = Math.toIntExact(RecordSpan.MAX_OVERHEAD_BYTES + contentBytes);
         if (buffer.remaining() < maxRecordBytes) {
             int chunkBytes = (int) Math.min(MAX_CHUNK_BYTES, Math.max(MIN_CHUNK_BYTES, packedBytes));
             buffer = ByteBuffer.wrap(ReusedArrays.acquireArray(Math.max(maxRecordBytes, chunkBytes)));
             chunks.add(new Chunk(buffer, topics));
         }
-        RecordSpan.writeRecord(buffer, lastTopicIndex, partition, timestampMs, key, value, headers);
         recordCount++;
         packedBytes += maxRecordBytes;
     }

@@ -62,9 +62,22 @@ public final class RecordSpan {
             byte @Nullable [] key,
             byte @Nullable [] value,
             Header[] headers) {
-        int start = chunk.position();
-        chunk.putInt(topicIndex).putInt(partition).putLong(timestampMs).putInt(0);
+        int start = beginRecord(chunk, topicIndex, partition, timestampMs);
         writeContent(chunk, key, value, headers);
+        endRecord(chunk, start);
+    }
+
+    /** Writes the fields before the content, and returns their start. */
+    static int beginRecord(ByteBuffer chunk, int topicIndex, int partition, long timestampMs) {
+        int start = chunk.position();
+        chunk.putInt(start, topicIndex)
+                .putInt(start + Integer.BYTES, partition)
+                .putLong(start + TIMESTAMP_OFFSET, timestampMs);
+        chunk.position(start + CONTENT_OFFSET);
+        return start;
+    }
+
+    static void endRecord(ByteBuffer chunk, int start) {
         chunk.putInt(start + LENGTH_OFFSET, chunk.position() - start - CONTENT_OFFSET);
     }
 
@@ -126,6 +139,11 @@ public final class RecordSpan {
                     readField(content),
                     readHeaders(content)));
         });
+    }
+
+    static void writeField(byte[] array, int start, int length, ByteBuffer chunk) {
+        ByteUtils.writeVarint(length, chunk);
+        chunk.put(array, start, length);
     }
 
     private static void writeField(byte @Nullable [] bytes, ByteBuffer chunk) {

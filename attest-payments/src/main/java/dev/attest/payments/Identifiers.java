@@ -4,11 +4,14 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for merchant IDs, payment IDs and currencies. */
 public final class Identifiers {
     static final int CURRENCY_LENGTH = 3;
+
+    private static final int CASE_BIT = 0x20;
 
     private Identifiers() {}
 
@@ -31,38 +34,54 @@ public final class Identifiers {
     }
 
     static byte @Nullable [] normalizeCurrency(byte[] text, int start, int end) {
-        if (end - start != CURRENCY_LENGTH) {
+        if (!isCurrency(text, start, end)) {
             return null;
         }
         byte[] currency = new byte[CURRENCY_LENGTH];
-        for (int index = 0; index < CURRENCY_LENGTH; index++) {
-            int letter = text[start + index] & ~0x20;
-            if (letter < 'A' || letter > 'Z') {
-                return null;
-            }
-            currency[index] = (byte) letter;
-        }
+        copyCurrency(text, start, currency, 0);
         return currency;
     }
 
-    static boolean isValid(byte[] id) {
-        if (id.length == 0 || id.length > Payments.MAX_ID_BYTES) {
-            return false;
-        }
-        return isAscii(id) || decodeUtf8(id) != null;
+    static boolean isCurrency(byte[] text, int start, int end) {
+        return end - start == CURRENCY_LENGTH
+                && isLetter(text[start])
+                && isLetter(text[start + 1])
+                && isLetter(text[start + 2]);
     }
 
-    private static boolean isAscii(byte[] bytes) {
+    private static boolean isLetter(byte character) {
+        return (char) ((character & ~CASE_BIT) - 'A') <= 'Z' - 'A';
+    }
+
+    /** Copies a valid currency in upper case. */
+    static void copyCurrency(byte[] text, int start, byte[] target, int targetStart) {
+        for (int index = 0; index < CURRENCY_LENGTH; index++) {
+            target[targetStart + index] = (byte) (text[start + index] & ~CASE_BIT);
+        }
+    }
+
+    static boolean isValid(byte[] id) {
+        return isValid(id, 0, id.length);
+    }
+
+    static boolean isValid(byte[] array, int start, int length) {
+        if (length <= 0 || length > Payments.MAX_ID_BYTES) {
+            return false;
+        }
+        return isAscii(array, start, length) || decodeUtf8(Arrays.copyOfRange(array, start, start + length)) != null;
+    }
+
+    private static boolean isAscii(byte[] array, int start, int length) {
         long combinedBits = 0;
-        if (bytes.length < Long.BYTES) {
-            for (byte value : bytes) {
-                combinedBits |= value;
+        if (length < Long.BYTES) {
+            for (int index = start; index < start + length; index++) {
+                combinedBits |= array[index];
             }
         } else {
-            for (int index = bytes.length - Long.BYTES; index > 0; index -= Long.BYTES) {
-                combinedBits |= Words.getWord(bytes, index);
+            for (int index = start + length - Long.BYTES; index > start; index -= Long.BYTES) {
+                combinedBits |= Words.getWord(array, index);
             }
-            combinedBits |= Words.getWord(bytes, 0);
+            combinedBits |= Words.getWord(array, start);
         }
         return (combinedBits & Words.HIGH_BITS) == 0;
     }

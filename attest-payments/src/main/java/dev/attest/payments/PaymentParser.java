@@ -42,7 +42,7 @@ final class PaymentParser {
     private static final long MIN_INEXACT_DOUBLE = 1L << 53;
 
     private static final int MAX_DOUBLE_LENGTH = 32;
-    private static final int MAX_VALUE_BYTES = 1 << 20;
+    static final int MAX_VALUE_BYTES = 1 << 20;
     private static final int MAX_NESTING_DEPTH = 64;
     private static final int MAX_AMOUNT_LENGTH = 20;
 

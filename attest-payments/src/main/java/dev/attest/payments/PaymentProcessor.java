@@ -1,25 +1,28 @@
 package dev.attest.payments;
 
+import dev.attest.api.BatchProcessor;
+import dev.attest.api.ByteSlice;
 import dev.attest.api.Counter;
 import dev.attest.api.CounterSpec;
+import dev.attest.api.InputBatch;
 import dev.attest.api.InputRecord;
+import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.PartitionCheck;
-import dev.attest.api.Processor;
 import dev.attest.api.TaskContext;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each payment of one task its result: validation, then the tests for misrouting, a duplicate and overflow. */
-final class PaymentProcessor implements Processor<byte[], ParsedValue> {
+final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
     private final InputFormats formats;
     private final SeenIds seenIds;
-    private final KeyValueStore<byte[], Total> totals;
+    private final KeyValueStore<ByteSlice, ByteSlice> totals;
     private final IntFunction<ResultOutput> outputFactory;
     private final Map<Integer, ResultOutput> outputsByPartition = new HashMap<>();
     private final TaskContext task;
@@ -29,6 +32,9 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     private final Counter acceptedCount;
     private final Counter duplicateCount;
     private final Counter rejectedCount;
+    private final PaymentView view = new PaymentView();
+    private final byte[] totalBytes = new byte[Total.MAX_ENCODED_BYTES];
+    private final ByteSlice encodedTotal = new ByteSlice();
 
     /** Belongs to the partition of the current record. */
     private ResultOutput results;
@@ -38,11 +44,12 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         this.task = task;
         this.formats = formats;
         this.seenIds = seenIds;
-        totals = task.getKeyValueStore(Payments.TOTALS);
+        totals = task.getKeyValueStore(KeyValueSpec.of(Payments.TOTALS.name(), ByteSlice.SERDE, ByteSlice.SERDE));
         this.outputFactory = outputFactory;
         results = outputFactory.apply(task.getPartition());
         partitionCheck = task.getPartitionCheck();
-        hasTotal = TotalKeys.createMerchantTest(totals).or(task::isErased);
+        hasTotal = TotalKeys.createMerchantTest(task.getKeyValueStore(Payments.TOTALS))
+                .or(task::isErased);
         acceptedCount = task.getCounter(ResultCounters.ACCEPTED);
         duplicateCount = task.getCounter(ResultCounters.DUPLICATE);
         rejectedCount = task.getCounter(ResultCounters.REJECTED);
@@ -56,26 +63,61 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         if (merchant != null
                 && merchant.length <= Payments.MAX_ID_BYTES
                 && value instanceof ParsedValue.Payment payment) {
-            seenIds.prefetch(merchant, payment.id);
-            totals.prefetch(payment.getTotalKey(merchant));
+            prefetchPayment(view.selectPayment(merchant, payment));
         }
+    }
+
+    private void prefetchPayment(PaymentView payment) {
+        seenIds.prefetch(payment.merchant, payment.id);
+        totals.prefetch(payment.totalKey);
+    }
+
+    @Override
+    public PreparedBatch prepareBatch(InputBatch batch) {
+        PaymentBatch payments = new PaymentBatch(batch);
+        // A new view is in the young generation, where a change of its arrays costs no memory fence.
+        PaymentView payment = new PaymentView();
+        for (int index = 0; index < batch.getSize(); index++) {
+            if (payments.selectPayment(index, payment)) {
+                prefetchPayment(payment);
+            }
+        }
+        int partition = batch.getPartition();
+        return index -> {
+            if (!payments.selectPayment(index, payment)) {
+                return false;
+            }
+            long offset = batch.getOffset(index);
+            long timestampMs = batch.getTimestampMs(index);
+            beginRecord(partition, timestampMs);
+            results.emitResult(payment.merchant, offset, timestampMs, applyPayment(payment, offset));
+            return true;
+        };
     }
 
     @Override
     public void process(InputRecord<byte[], ParsedValue> record) {
-        if (record.getTimestampMs() < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
+        beginRecord(record.getPartition(), record.getTimestampMs());
+        ByteSlice result = computeResult(record.getKey(), record.getValue(), record.getOffset());
+        results.emitResult(wrapKey(record), record.getOffset(), record.getTimestampMs(), result);
+    }
+
+    private void beginRecord(int partition, long timestampMs) {
+        if (timestampMs < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
             task.raiseWriteTimeToBrokerClock();
         }
-        selectPartition(record.getPartition());
-        results.emitResult(record, computeResult(record.getKey(), record.getValue(), record.getOffset()));
+        selectPartition(partition);
+    }
+
+    private static @Nullable ByteSlice wrapKey(InputRecord<byte[], ?> record) {
+        byte[] key = record.getKey();
+        return key == null ? null : ByteSlice.wrap(key);
     }
 
     /** Another system has decided this payment, so only its ID counts. */
     @Override
     public void processLookback(InputRecord<byte[], ParsedValue> record) {
-        if (record.getTimestampMs() < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
-            task.raiseWriteTimeToBrokerClock();
-        }
+        beginRecord(record.getPartition(), record.getTimestampMs());
         byte[] merchant = record.getKey();
         ParsedValue value = record.getValue() instanceof ParsedValue.Formatted formatted
                         && formats.findRefused(formatted.formats(), task.getStreamTimeMs()) == null
@@ -94,9 +136,9 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
     public boolean reject(InputRecord<byte[], byte[]> record, String reason) {
         selectPartition(record.getPartition());
         // The writer takes printable ASCII that needs no escape.
-        byte[] result = writeRejected(
+        ByteSlice result = writeRejected(
                 ResultCounters.REMOVED, reason.replace('"', '\'').replaceAll("[^ -~]|\\\\", "?"), record.getOffset());
-        results.emitRemoval(record, result);
+        results.emitRemoval(wrapKey(record), record.getOffset(), record.getTimestampMs(), result);
         return true;
     }
 
@@ -106,7 +148,7 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         }
     }
 
-    private byte[] computeResult(byte @Nullable [] merchant, @Nullable ParsedValue value, long offset) {
+    private ByteSlice computeResult(byte @Nullable [] merchant, @Nullable ParsedValue value, long offset) {
         if (merchant == null) {
             return writeRejected(ResultCounters.INVALID_KEY, "key is null", offset);
         }
@@ -114,7 +156,7 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
             return writeRejected(ResultCounters.INVALID_KEY, "key must be 1 to 256 bytes of valid UTF-8", offset);
         }
         if (value instanceof ParsedValue.Payment payment) {
-            return applyPayment(merchant, payment, offset);
+            return applyPayment(view.selectPayment(merchant, payment), offset);
         }
         if (value instanceof ParsedValue.Formatted formatted) {
             InputFormat refused = formats.findRefused(formatted.formats(), task.getStreamTimeMs());
@@ -131,7 +173,7 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
                 offset);
     }
 
-    private byte[] writeRejected(CounterSpec cause, String reason, long offset) {
+    private ByteSlice writeRejected(CounterSpec cause, String reason, long offset) {
         countResult(rejectedCount, offset);
         countResult(task.getCounter(cause), offset);
         return results.writer().writeRejected(reason, offset);
@@ -143,11 +185,18 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
         }
     }
 
-    private byte[] applyPayment(byte[] merchant, ParsedValue.Payment payment, long offset) {
-        byte[] totalKey = payment.getTotalKey(merchant);
-        Total stored = totals.get(totalKey);
-        if (stored == null) {
-            OptionalInt expected = partitionCheck.findExpectedPartition(merchant, hasTotal);
+    private ByteSlice applyPayment(PaymentView payment, long offset) {
+        ByteSlice stored = totals.get(payment.totalKey);
+        long totalMinor = 0;
+        long paymentCount = 0;
+        byte[] newMerchant = null;
+        if (stored != null) {
+            Total before = Total.readFields(ByteBuffer.wrap(stored.getArray(), stored.getStart(), stored.getLength()));
+            totalMinor = before.totalMinor();
+            paymentCount = before.paymentCount();
+        } else {
+            newMerchant = payment.merchant.toByteArray();
+            OptionalInt expected = partitionCheck.findExpectedPartition(newMerchant, hasTotal);
             if (expected.isPresent()) {
                 return writeRejected(
                         ResultCounters.MISROUTED,
@@ -155,22 +204,22 @@ final class PaymentProcessor implements Processor<byte[], ParsedValue> {
                         offset);
             }
         }
-        Total before = Objects.requireNonNullElse(stored, Total.ZERO);
-        long totalMinor = before.totalMinor() + payment.amountMinor;
-        boolean isOverflow = ((before.totalMinor() ^ totalMinor) & (payment.amountMinor ^ totalMinor)) < 0;
-        if (isOverflow && !seenIds.contains(merchant, payment.id)) {
+        long sumMinor = totalMinor + payment.amountMinor;
+        boolean isOverflow = ((totalMinor ^ sumMinor) & (payment.amountMinor ^ sumMinor)) < 0;
+        if (isOverflow && !seenIds.contains(payment.merchant, payment.id)) {
             return writeRejected(ResultCounters.OVERFLOW, "total_minor would overflow 64 bits", offset);
         }
-        if (isOverflow || !seenIds.add(merchant, payment.id)) {
+        if (isOverflow || !seenIds.add(payment.merchant, payment.id)) {
             countResult(duplicateCount, offset);
-            return results.writer().writeDuplicate(payment, before, offset);
+            return results.writer().writeDuplicate(payment, totalMinor, paymentCount, offset);
         }
-        Total after = new Total(totalMinor, before.paymentCount() + 1);
-        totals.put(totalKey, after);
-        if (stored == null) {
-            partitionCheck.addKey(merchant);
+        ByteBuffer after = ByteBuffer.wrap(totalBytes);
+        new Total(sumMinor, paymentCount + 1).writeFields(after);
+        totals.put(payment.totalKey, encodedTotal.setRange(totalBytes, 0, after.position()));
+        if (newMerchant != null) {
+            partitionCheck.addKey(newMerchant);
         }
         countResult(acceptedCount, offset);
-        return results.writer().writeAccepted(payment, after, offset);
+        return results.writer().writeAccepted(payment, sumMinor, paymentCount + 1, offset);
     }
 }

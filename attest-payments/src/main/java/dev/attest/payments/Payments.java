@@ -2,6 +2,7 @@ package dev.attest.payments;
 
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.ByteSlice;
 import dev.attest.api.CommittedState;
 import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
@@ -84,7 +85,7 @@ public final class Payments {
             throw new IllegalArgumentException("the input and the output are the same topic, " + inputTopic);
         }
         var payments = Topic.of(inputTopic, Serdes.ByteArray(), PaymentParser.SERDE);
-        var results = Topic.of(outputTopic, Serdes.ByteArray(), Serdes.ByteArray());
+        var results = Topic.of(outputTopic, ByteSlice.SERDE, ByteSlice.SERDE);
         var seenIds = WindowedSetSpec.of("seen-ids", Serdes.ByteArray(), Serdes.ByteArray(), window);
         ApplicationBuilder builder = Application.builder();
         formats.addSettings(builder);

@@ -19,16 +19,31 @@ final class PlainPaymentScanner {
     private static final byte[] AMOUNT_MINOR = "\"amount_minor\"".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] CURRENCY = "\"currency\"".getBytes(StandardCharsets.US_ASCII);
 
-    private PlainPaymentScanner() {}
+    // The result of the last successful scan.
+    int idStart;
+    int idLength;
+    int currencyStart;
+    long amountMinor;
+
+    /** Returns null unless {@link #scanFields} succeeds. */
+    static ParsedValue.@Nullable Payment scanValue(byte[] json, int valueStart, int valueEnd) {
+        PlainPaymentScanner scanner = new PlainPaymentScanner();
+        if (!scanner.scanFields(json, valueStart, valueEnd)) {
+            return null;
+        }
+        byte[] id = Arrays.copyOfRange(json, scanner.idStart, scanner.idStart + scanner.idLength);
+        byte[] currency = new byte[Identifiers.CURRENCY_LENGTH];
+        Identifiers.copyCurrency(json, scanner.currencyStart, currency, 0);
+        return new ParsedValue.Payment(id, id, scanner.amountMinor, currency);
+    }
 
     /**
-     * Returns null unless the bytes from {@code valueStart} up to {@code valueEnd} are a valid payment in plain form. The
+     * Returns whether the bytes from {@code valueStart} up to {@code valueEnd} are a valid payment in plain form. The
      * scan of a truncated value can pass {@code valueEnd}, and then does not end there.
      */
-    static ParsedValue.@Nullable Payment scanValue(byte[] json, int valueStart, int valueEnd) {
-        byte[] id = null;
-        byte[] currency = null;
-        long amountMinor = 0;
+    boolean scanFields(byte[] json, int valueStart, int valueEnd) {
+        boolean hasId = false;
+        boolean hasCurrency = false;
         boolean hasAmount = false;
         int index = skipWhitespace(json, valueStart);
         for (char separator = '{'; getByte(json, index) == separator; separator = ',') {
@@ -37,42 +52,42 @@ final class PlainPaymentScanner {
             int knownLength = matchName(json, nameStart);
             int nameEnd = knownLength > 0 ? nameStart + knownLength : findStringEnd(json, nameStart);
             if (nameEnd == NOT_PLAIN) {
-                return null;
+                return false;
             }
             int colon = skipWhitespace(json, nameEnd);
             int start = skipWhitespace(json, colon + 1);
             boolean isString = getByte(json, start) == '"';
             int end = isString ? findStringEnd(json, start) : findIntegerEnd(json, start);
             if (getByte(json, colon) != ':' || end == NOT_PLAIN) {
-                return null;
+                return false;
             }
             if (knownLength == PAYMENT_ID.length) {
                 int length = end - start - 2;
-                if (id != null || !isString || length == 0 || length > Payments.MAX_ID_BYTES) {
-                    return null;
+                if (hasId || !isString || length == 0 || length > Payments.MAX_ID_BYTES) {
+                    return false;
                 }
-                id = Arrays.copyOfRange(json, start + 1, end - 1);
+                hasId = true;
+                idStart = start + 1;
+                idLength = length;
             } else if (knownLength == AMOUNT_MINOR.length) {
                 if (hasAmount || isString) {
-                    return null;
+                    return false;
                 }
                 hasAmount = true;
                 amountMinor = parseInteger(json, start, end);
             } else if (knownLength == CURRENCY.length) {
-                currency =
-                        currency == null && isString ? Identifiers.normalizeCurrency(json, start + 1, end - 1) : null;
-                if (currency == null) {
-                    return null;
+                if (hasCurrency || !isString || !Identifiers.isCurrency(json, start + 1, end - 1)) {
+                    return false;
                 }
+                hasCurrency = true;
+                currencyStart = start + 1;
             }
             index = skipWhitespace(json, end);
         }
         boolean isClosed = index < valueEnd
                 && json[index] == '}'
                 && (index + 1 == valueEnd || skipWhitespace(json, index + 1) >= valueEnd);
-        return isClosed && id != null && hasAmount && currency != null
-                ? new ParsedValue.Payment(id, id, amountMinor, currency)
-                : null;
+        return isClosed && hasId && hasAmount && hasCurrency;
     }
 
     private static int getByte(byte[] json, int index) {

@@ -1,8 +1,9 @@
 package dev.attest.payments;
 
+import dev.attest.api.ByteSlice;
 import java.nio.charset.StandardCharsets;
 
-/** Encodes the results of one partition as JSON. A result is valid until the next call. */
+/** Encodes the results of one partition as JSON, from the end, as {@link Decimals} needs. A result is valid until the next call. */
 final class ResultWriter {
     private static final byte[] ACCEPTED = encodeAscii("{\"status\":\"accepted\",\"payment_id\":\"");
     private static final byte[] DUPLICATE = encodeAscii("{\"status\":\"duplicate\",\"payment_id\":\"");
@@ -11,63 +12,65 @@ final class ResultWriter {
     private static final byte[] TOTAL = encodeAscii("\",\"total_minor\":");
     private static final byte[] COUNT = encodeAscii(",\"payment_count\":");
 
+    /** A result without its payment ID or reason is shorter. */
+    private static final int MAX_FIXED_BYTES = 256;
+
     private final byte[] partitionField;
-    /** The last result of each length, modulo the size. New arrays were a tenth of a worker's allocation. */
-    private final byte[][] results = new byte[16][];
+    private final ByteSlice result = new ByteSlice();
+    private byte[] buffer = {};
 
     ResultWriter(int partition) {
         partitionField = encodeAscii(",\"partition\":" + partition + ",\"offset\":");
     }
 
-    byte[] writeAccepted(ParsedValue.Payment payment, Total total, long offset) {
-        return writePayment(ACCEPTED, payment, total, offset);
+    ByteSlice writeAccepted(PaymentView payment, long totalMinor, long paymentCount, long offset) {
+        return finishResult(prependBytes(ACCEPTED, writePayment(payment, totalMinor, paymentCount, offset)));
     }
 
-    byte[] writeDuplicate(ParsedValue.Payment payment, Total total, long offset) {
-        return writePayment(DUPLICATE, payment, total, offset);
+    ByteSlice writeDuplicate(PaymentView payment, long totalMinor, long paymentCount, long offset) {
+        return finishResult(prependBytes(DUPLICATE, writePayment(payment, totalMinor, paymentCount, offset)));
     }
 
-    byte[] writeRejected(String reason, long offset) {
+    ByteSlice writeRejected(String reason, long offset) {
         byte[] text = encodeAscii(reason + '"');
-        int end = REJECTED.length + text.length;
-        byte[] result = startResult(end, offset);
-        prependBytes(REJECTED, result, prependBytes(text, result, end));
-        return result;
+        return finishResult(prependBytes(REJECTED, prependBytes(text, startResult(text.length, offset))));
     }
 
-    private byte[] writePayment(byte[] status, ParsedValue.Payment payment, Total total, long offset) {
-        int currencyStart = status.length + payment.escapedId.length + CURRENCY.length;
-        int totalStart = currencyStart + Identifiers.CURRENCY_LENGTH + TOTAL.length;
-        int countStart = totalStart + Decimals.computeLength(total.totalMinor()) + COUNT.length;
-        int countEnd = countStart + Decimals.computeLength(total.paymentCount());
-        byte[] result = startResult(countEnd, offset);
-        Decimals.writeLong(total.paymentCount(), result, countStart, countEnd);
-        Decimals.writeLong(total.totalMinor(), result, totalStart, prependBytes(COUNT, result, countStart));
-        prependBytes(TOTAL, result, totalStart);
-        System.arraycopy(payment.currency, 0, result, currencyStart, Identifiers.CURRENCY_LENGTH);
-        int idEnd = prependBytes(CURRENCY, result, currencyStart);
-        prependBytes(status, result, prependBytes(payment.escapedId, result, idEnd));
-        return result;
-    }
-
-    /** Returns an array with the last fields from index {@code start} on. {@link Decimals} needs this reverse order. */
-    private byte[] startResult(int start, long offset) {
-        int offsetStart = start + partitionField.length;
-        int end = offsetStart + Decimals.computeLength(offset);
-        int slot = end & (results.length - 1);
-        byte[] result = results[slot];
-        if (result == null || result.length != end + 1) {
-            result = new byte[end + 1];
-            results[slot] = result;
+    /** Returns the start of the payment ID. */
+    private int writePayment(PaymentView payment, long totalMinor, long paymentCount, long offset) {
+        ByteSlice id = payment.escapedId;
+        int start = prependBytes(COUNT, prependNumber(paymentCount, startResult(id.getLength(), offset)));
+        start = prependBytes(TOTAL, prependNumber(totalMinor, start));
+        int keyEnd = payment.totalKey.getStart() + payment.totalKey.getLength();
+        for (int distance = 1; distance <= Identifiers.CURRENCY_LENGTH; distance++) {
+            buffer[start - distance] = payment.totalKey.getArray()[keyEnd - distance];
         }
-        result[end] = '}';
-        Decimals.writeLong(offset, result, offsetStart, end);
-        prependBytes(partitionField, result, offsetStart);
-        return result;
+        start = prependBytes(CURRENCY, start - Identifiers.CURRENCY_LENGTH) - id.getLength();
+        Words.copyBytes(id.getArray(), id.getStart(), buffer, start, id.getLength());
+        return start;
     }
 
-    private static int prependBytes(byte[] bytes, byte[] target, int end) {
-        System.arraycopy(bytes, 0, target, end - bytes.length, bytes.length);
+    /** Writes the last fields, and returns their start. */
+    private int startResult(int textLength, long offset) {
+        if (buffer.length < MAX_FIXED_BYTES + textLength) {
+            buffer = new byte[MAX_FIXED_BYTES + textLength];
+        }
+        buffer[buffer.length - 1] = '}';
+        return prependBytes(partitionField, prependNumber(offset, buffer.length - 1));
+    }
+
+    private ByteSlice finishResult(int start) {
+        return result.setRange(buffer, start, buffer.length - start);
+    }
+
+    private int prependNumber(long value, int end) {
+        int start = end - Decimals.computeLength(value);
+        Decimals.writeLong(value, buffer, start, end);
+        return start;
+    }
+
+    private int prependBytes(byte[] bytes, int end) {
+        Words.copyBytes(bytes, 0, buffer, end - bytes.length, bytes.length);
         return end - bytes.length;
     }
 

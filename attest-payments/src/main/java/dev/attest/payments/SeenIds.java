@@ -1,5 +1,6 @@
 package dev.attest.payments;
 
+import dev.attest.api.ByteSlice;
 import dev.attest.api.TaskContext;
 import dev.attest.api.WindowedSet;
 import dev.attest.api.WindowedSetSpec;
@@ -10,26 +11,34 @@ import dev.attest.api.WindowedSetSpec;
  */
 final class SeenIds {
     private final TaskContext task;
-    private final WindowedSet<byte[], byte[]> ids;
+    private final WindowedSet<ByteSlice, ByteSlice> ids;
 
     /** Read at the first addition, which follows every deferred ID. */
     private long deferredTimeMs = -1;
 
     SeenIds(TaskContext task, WindowedSetSpec<byte[], byte[]> spec) {
         this.task = task;
-        ids = task.getWindowedSet(spec);
+        ids = task.getWindowedSet(WindowedSetSpec.of(spec.name(), ByteSlice.SERDE, ByteSlice.SERDE, spec.window()));
     }
 
-    void prefetch(byte[] merchant, byte[] paymentId) {
+    void prefetch(ByteSlice merchant, ByteSlice paymentId) {
         ids.prefetch(merchant, paymentId);
     }
 
-    boolean contains(byte[] merchant, byte[] paymentId) {
+    boolean contains(ByteSlice merchant, ByteSlice paymentId) {
         return ids.contains(merchant, paymentId);
     }
 
-    /** Returns false if the ID is present. */
+    boolean contains(byte[] merchant, byte[] paymentId) {
+        return contains(ByteSlice.wrap(merchant), ByteSlice.wrap(paymentId));
+    }
+
     boolean add(byte[] merchant, byte[] paymentId) {
+        return add(ByteSlice.wrap(merchant), ByteSlice.wrap(paymentId));
+    }
+
+    /** Returns false if the ID is present. */
+    boolean add(ByteSlice merchant, ByteSlice paymentId) {
         if (deferredTimeMs < 0) {
             deferredTimeMs = ImportLedger.decodeValue(
                             task.getKeyValueStore(Payments.IMPORTED_TOTALS).get(ImportLedger.getStoreKey()))

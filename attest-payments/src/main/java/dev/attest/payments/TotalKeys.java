@@ -17,6 +17,18 @@ final class TotalKeys {
         return key;
     }
 
+    static int computeLength(int merchantLength) {
+        return 1 + merchantLength + Identifiers.CURRENCY_LENGTH;
+    }
+
+    /** Like {@link #encodeKey}, for a merchant and a currency in either case that are ranges of {@code source}. */
+    static void writeKey(
+            byte[] source, int merchantStart, int merchantLength, int currencyStart, byte[] target, int start) {
+        target[start] = (byte) (merchantLength - 1);
+        Words.copyBytes(source, merchantStart, target, start + 1, merchantLength);
+        Identifiers.copyCurrency(source, currencyStart, target, start + 1 + merchantLength);
+    }
+
     static byte[] decodeMerchant(byte[] key) {
         return Arrays.copyOfRange(key, 1, key.length - Identifiers.CURRENCY_LENGTH);
     }

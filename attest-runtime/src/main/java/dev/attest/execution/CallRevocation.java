@@ -23,7 +23,8 @@ final class CallRevocation {
                     "LateRecords#onLateUpdate",
                     "TypedWindowStore#(closeWindow|update)",
                     "Scans.*#tryAdvance",
-                    "StoreCodec#(encode|decode)",
+                    "BatchCalls#(callPrepare|callProcessor)",
+                    "StoreCodec#(serialize|decode)",
                     "StagedOutputs.*#serializeRecord")
             + ")");
 

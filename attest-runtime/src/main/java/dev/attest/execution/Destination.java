@@ -81,6 +81,15 @@ final class Destination {
         return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
     }
 
+    /** Returns the one partition of any record with a key and {@code recordBytes}, or -1 if such a record needs a decision. */
+    int findFixedPartition(long recordBytes) {
+        return isPartitionKept
+                        && !isStage
+                        && recordBytes <= settings.getLatest().maxRecordBytes()
+                ? taskPartition
+                : -1;
+    }
+
     void checkRecord(byte @Nullable [] key, long recordBytes) {
         scope.getAccess().checkAccess();
         LogDescription.Topic description = settings.getLatest();

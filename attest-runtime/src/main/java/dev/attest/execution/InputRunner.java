@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.api.Application;
+import dev.attest.api.BatchProcessor;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Processor;
@@ -35,8 +36,17 @@ final class InputRunner<K, V> {
     static final int MAX_GROUP_RECORDS = 512;
     private static final int MAX_GROUP_BYTES = 128 * 1024;
 
+    /** The groups that follow a batch which its processor has failed to prepare, or has mostly declined. */
+    private static final int UNBATCHED_GROUP_COUNT = 32;
+
+    /** Declined records get no prefetch, so batches end once they are this many more than the others. */
+    private static final int MAX_DECLINE_BALANCE = 16;
+
     /** Stands for a record that is deserialized just before it is processed. */
     private static final Object DEFERRED = new Object();
+
+    /** Stands for a record that a {@link BatchProcessor} has processed. */
+    private static final Object PROCESSED = new Object();
 
     private final Application.InputBinding<K, V> binding;
     private final String topic;
@@ -65,6 +75,12 @@ final class InputRunner<K, V> {
     private int maxGroupRecords = 16;
 
     private int groupEndIndex = Integer.MAX_VALUE;
+
+    /** Stands for the queue's first records instead of {@link #prepared}. */
+    private @Nullable BatchCalls batch;
+
+    private int declineBalance;
+    private int unbatchedGroupCount;
 
     InputRunner(
             Application.InputBinding<K, V> binding,
@@ -147,11 +163,12 @@ final class InputRunner<K, V> {
     /** Makes the next {@link #processFirst} start again at the first record of the queue. */
     void discardPreparedRecords() {
         prepared.clear();
+        batch = null;
     }
 
     /** Replaces the content of a buffered runner's queue. The next {@code recordCount} records will probably run in this order. */
     void setRecords(FetchedRecords records, int firstIndex, int recordCount) {
-        prepared.clear();
+        discardPreparedRecords();
         queue.setRecords(records, firstIndex);
         groupEndIndex = firstIndex + recordCount;
     }
@@ -178,10 +195,10 @@ final class InputRunner<K, V> {
 
     private boolean attemptFirst(boolean isRetry) {
         Processor<K, V> current = getProcessor();
-        if (prepared.isEmpty()) {
-            prefetchGroup(current, deserializeGroup(current));
+        if (prepared.isEmpty() && (batch == null || !batch.hasNext(queue, current))) {
+            prepareGroup(current);
         }
-        Object outcome = prepared.removeFirst();
+        Object outcome = batch == null ? prepared.removeFirst() : callBatch(batch);
         if (outcome == DEFERRED) {
             outcome = tryDeserialize(queue.getFirstIndex());
             scope.getAccess().endCall();
@@ -192,7 +209,7 @@ final class InputRunner<K, V> {
             failure = misrouting == null ? callProcessor(current, record) : new InvalidRecordException(misrouting);
         } else if (outcome instanceof Removal removal) {
             applyRemoval(removal);
-        } else {
+        } else if (outcome != PROCESSED) {
             failure = (Throwable) outcome;
         }
         if (failure != null && !handleFailure(failure, isRetry)) {
@@ -207,7 +224,8 @@ final class InputRunner<K, V> {
     /** See {@link dev.attest.program.Execution#findCurrentRecord}. */
     @Nullable
     RecordId findCurrentRecord() {
-        long offset = callOffset;
+        BatchCalls calls = batch;
+        long offset = callOffset < 0 && calls != null ? calls.findCallOffset() : callOffset;
         return offset < 0 ? null : new RecordId(getName(), scope.getPartition(), offset);
     }
 
@@ -234,6 +252,85 @@ final class InputRunner<K, V> {
                     binding.factory(), "processor of topic " + topic, EventTimeState.nameTopic(topic));
         }
         return processor.instance;
+    }
+
+    private void prepareGroup(Processor<K, V> current) {
+        declineBalance = batch == null ? 0 : Math.max(0, declineBalance + batch.getDeclineBalance());
+        if (declineBalance >= MAX_DECLINE_BALANCE) {
+            unbatchedGroupCount = UNBATCHED_GROUP_COUNT;
+        }
+        batch = null;
+        if (unbatchedGroupCount > 0) {
+            unbatchedGroupCount--;
+        } else if (current instanceof BatchProcessor<K, V> batchProcessor && allowsBatch()) {
+            prepareBatch(batchProcessor);
+        }
+        if (batch == null) {
+            prefetchGroup(current, deserializeGroup(current));
+        }
+    }
+
+    /** A retry, and whatever the runtime decides for single records, is left to {@link #deserializeGroup}. */
+    private boolean allowsBatch() {
+        return maxGroupRecords > 1
+                && scope.getFailurePolicy().getRemoval() == null
+                && scope.getFailurePolicy().getHeldRecord() == null
+                && queue.getRecords().getDefect() == null
+                && !checks.isRepartitionStage()
+                && !queue.isLookback(queue.getFirstOffset());
+    }
+
+    private void prepareBatch(BatchProcessor<K, V> current) {
+        FetchedRecords records = queue.getRecords();
+        int firstIndex = queue.getFirstIndex();
+        int maxEndIndex = Math.min(Math.min(records.size(), groupEndIndex), firstIndex + maxGroupRecords);
+        maxGroupRecords = Math.min(MAX_GROUP_RECORDS, 2 * maxGroupRecords);
+        int endIndex = firstIndex;
+        for (long byteCount = 0; endIndex < maxEndIndex && byteCount < MAX_GROUP_BYTES; endIndex++) {
+            byteCount += records.getValueLength(endIndex);
+        }
+        batch = new BatchCalls(current, records, firstIndex, endIndex - firstIndex);
+        scope.getAccess().endCall();
+        try {
+            batch.callPrepare();
+            scope.getTransaction().rethrowStoreInterruption();
+        } catch (Throwable cause) {
+            batch = null;
+            unbatchedGroupCount = UNBATCHED_GROUP_COUNT;
+            LOGGER.warn(
+                    "prepareBatch() failed for topic {}, partition {}",
+                    topic,
+                    partition,
+                    abortCall(queue.getFirstOffset(), cause));
+        }
+    }
+
+    /** Returns {@link #PROCESSED}, {@link #DEFERRED} if the first record is declined, or its failure. */
+    private Object callBatch(BatchCalls calls) {
+        String misrouting = checks.getMisrouting();
+        if (misrouting != null) {
+            batch = null;
+            return new InvalidRecordException(misrouting);
+        }
+        FetchedRecords records = queue.getRecords();
+        int index = queue.getFirstIndex();
+        scope.getOutputs()
+                .setDefaults(
+                        records.getTimestamp(index), records.hasHeaders(index) ? records.readHeaders(index) : null);
+        scope.getTransaction().begin();
+        try {
+            boolean isProcessed = calls.callProcessor();
+            scope.getTransaction().rethrowStoreInterruption();
+            if (isProcessed) {
+                return PROCESSED;
+            }
+            scope.getTransaction().discardWrites();
+            return DEFERRED;
+        } catch (Throwable cause) {
+            // The processor's fields can reflect the writes that were just discarded.
+            processor.instance = null;
+            return abortCall(records.getOffset(index), cause);
+        }
     }
 
     /** A loop of its own, because a load of bytes that were just copied waits until they have reached the cache. */
@@ -465,7 +562,7 @@ final class InputRunner<K, V> {
 
     /** The next attempt deserializes again: the processor can have changed the objects, and a Serde can recover. */
     private ProcessingException prepareRetry(RecordId record, Throwable cause) {
-        prepared.clear();
+        discardPreparedRecords();
         maxGroupRecords = 1;
         return new ProcessingException(record, cause);
     }

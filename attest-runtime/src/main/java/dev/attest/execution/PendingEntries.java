@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.ScanPage;
+import dev.attest.store.io.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,6 +24,9 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     /** A smaller store stays in the CPU cache without prefetching. */
     private static final int MIN_PREDICTED_ENTRY_COUNT = 1024;
 
+    private static final int NONE = -1;
+    private static final int MAX_COPIED_BYTES = 1024;
+
     private final KeyValueBuffer store;
     private final RecordTransaction transaction;
     // Most calls write one key, which stays out of the map: at most one of onlyKey and writes is in use.
@@ -31,6 +35,10 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     private byte[] onlyValue = TOMBSTONE;
     private boolean hasHints;
 
+    // A call's only write can instead be a copy of two ranges, its key and its value.
+    private final ByteWriter copiedEntry = new ByteWriter(0);
+    private int copiedKeyLength = NONE;
+
     PendingEntries(KeyValueBuffer store, RecordTransaction transaction) {
         this.store = store;
         this.transaction = transaction;
@@ -38,6 +46,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        moveCopiedEntry();
         byte[] pending = Arrays.equals(key, onlyKey) ? onlyValue : writes.get(key);
         if (pending != null) {
             return pending == TOMBSTONE ? null : pending.clone();
@@ -45,6 +54,21 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
         try {
             sampleAccess(key);
             return store.get(key);
+        } catch (RuntimeException e) {
+            throw transaction.recordStoreFailure(e);
+        } catch (VirtualMachineError e) {
+            transaction.storeInterruption = e;
+            throw e;
+        }
+    }
+
+    @Override
+    public boolean readValue(byte[] key, int start, int length, ByteWriter target) {
+        if (hasWrites() || (transaction.predictor != null && !hasHints)) {
+            return KeyValueBuffer.super.readValue(key, start, length, target);
+        }
+        try {
+            return store.readValue(key, start, length, target);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
         } catch (VirtualMachineError e) {
@@ -71,13 +95,22 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
 
     @Override
     public void prefetch(byte[] key) {
+        prefetch(key, 0, key.length);
+    }
+
+    @Override
+    public void prefetch(byte[] key, int start, int length) {
         hasHints = true;
-        announceKey(key);
+        announceKey(key, start, length);
     }
 
     void announceKey(byte[] key) {
+        announceKey(key, 0, key.length);
+    }
+
+    private void announceKey(byte[] key, int start, int length) {
         try {
-            store.prefetch(key);
+            store.prefetch(key, start, length);
         } catch (RuntimeException e) {
             throw transaction.recordStoreFailure(e);
         } catch (VirtualMachineError e) {
@@ -95,7 +128,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     public void put(byte[] key, byte[] value) {
         sampleAccess(key);
         transaction.countWrite((long) key.length + value.length);
-        if (onlyKey == null && writes.isEmpty()) {
+        if (!hasWrites()) {
             transaction.enlist(this);
             onlyKey = key;
             onlyValue = value;
@@ -109,12 +142,32 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     }
 
     @Override
+    public void put(byte[] key, int keyStart, int keyLength, byte[] value, int valueStart, int valueLength) {
+        if (hasWrites() || (long) keyLength + valueLength > MAX_COPIED_BYTES) {
+            KeyValueBuffer.super.put(key, keyStart, keyLength, value, valueStart, valueLength);
+            return;
+        }
+        transaction.countWrite((long) keyLength + valueLength);
+        transaction.enlist(this);
+        copiedEntry.truncate(0);
+        copiedEntry.writeBytes(key, keyStart, keyLength);
+        copiedEntry.writeBytes(value, valueStart, valueLength);
+        copiedKeyLength = keyLength;
+    }
+
+    @Override
     public void delete(byte[] key) {
         put(key, TOMBSTONE);
     }
 
     @Override
     public void applyWrites() {
+        if (copiedKeyLength != NONE) {
+            byte[] entry = copiedEntry.getArray();
+            store.put(entry, 0, copiedKeyLength, entry, copiedKeyLength, copiedEntry.getLength() - copiedKeyLength);
+            copiedKeyLength = NONE;
+            return;
+        }
         if (onlyKey != null) {
             applyWrite(onlyKey, onlyValue);
         } else {
@@ -125,8 +178,21 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
 
     @Override
     public void discardWrites() {
+        copiedKeyLength = NONE;
         onlyKey = null;
         writes.clear();
+    }
+
+    private boolean hasWrites() {
+        return copiedKeyLength != NONE || onlyKey != null || !writes.isEmpty();
+    }
+
+    private void moveCopiedEntry() {
+        if (copiedKeyLength != NONE) {
+            onlyValue = Arrays.copyOfRange(copiedEntry.getArray(), copiedKeyLength, copiedEntry.getLength());
+            onlyKey = Arrays.copyOf(copiedEntry.getArray(), copiedKeyLength);
+            copiedKeyLength = NONE;
+        }
     }
 
     private void sampleAccess(byte[] key) {
@@ -144,6 +210,7 @@ final class PendingEntries extends RecordTransaction.Participant implements KeyV
     }
 
     private void moveOnlyKeyToMap() {
+        moveCopiedEntry();
         if (onlyKey != null) {
             writes.put(onlyKey, onlyValue);
             onlyKey = null;

@@ -73,6 +73,7 @@ final class RecordTransaction {
     }
 
     /** Adds a participant, before its first write of the current call. */
+    @SuppressWarnings("ReferenceEquality") // Participants have no value.
     void enlist(Participant participant) {
         if (!isOpen) {
             throw new IllegalStateException(
@@ -81,7 +82,11 @@ final class RecordTransaction {
         if (participantCount == participants.length) {
             participants = Arrays.copyOf(participants, 2 * participantCount);
         }
-        participants[participantCount++] = participant;
+        // Most calls enlist the same participants, and a store of a reference costs a write barrier.
+        if (participants[participantCount] != participant) {
+            participants[participantCount] = participant;
+        }
+        participantCount++;
     }
 
     /** Precedes each write of the current call, and throws if the call has written too much. */

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.api.ByteSlice;
 import dev.attest.api.Output;
 import dev.attest.api.Topic;
 import dev.attest.log.PackedRecords;
@@ -34,12 +35,20 @@ final class StagedOutputs extends RecordTransaction.Participant {
         Serializer<V> valueSerializer = topic.valueSerde().serializer();
         String node = EventTimeState.nameTopic(destination.getTopic());
         transaction.getAccess().beginUse(node);
+        boolean hasSlices =
+                topic.keySerde().equals(ByteSlice.SERDE) && topic.valueSerde().equals(ByteSlice.SERDE);
         return new Output<>() {
             /** Most records have no headers and gain none, and share this empty instance. */
             private @Nullable Headers spareHeaders;
 
             @Override
             public void emit(@Nullable K key, @Nullable V value) {
+                if (hasSlices && key != null && value != null) {
+                    transaction.getAccess().beginUse(node);
+                    if (tryAddSlices(destination, (ByteSlice) key, (ByteSlice) value)) {
+                        return;
+                    }
+                }
                 Headers headers = spareHeaders;
                 spareHeaders = null;
                 if (headers == null || (defaultHeaders != null && defaultHeaders.toArray().length > 0)) {
@@ -98,6 +107,32 @@ final class StagedOutputs extends RecordTransaction.Participant {
                 key,
                 value,
                 headerArray);
+    }
+
+    /** Returns false, without an effect, unless the record has no headers and needs no decision. */
+    private boolean tryAddSlices(Destination destination, ByteSlice key, ByteSlice value) {
+        long contentBytes = (long) key.getLength() + value.getLength();
+        int partition = destination.findFixedPartition(contentBytes);
+        if (partition < 0
+                || (defaultHeaders != null && defaultHeaders.iterator().hasNext())) {
+            return false;
+        }
+        destination.checkTimestamp(defaultTimestampMs);
+        if (!records.hasUnmarkedRecords()) {
+            transaction.enlist(this);
+        }
+        transaction.countWrite(contentBytes);
+        records.addRecord(
+                destination.getTopic(),
+                partition,
+                defaultTimestampMs,
+                key.getArray(),
+                key.getStart(),
+                key.getLength(),
+                value.getArray(),
+                value.getStart(),
+                value.getLength());
+        return true;
     }
 
     long getStagedBytes() {

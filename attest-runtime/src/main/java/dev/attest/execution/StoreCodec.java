@@ -1,5 +1,7 @@
 package dev.attest.execution;
 
+import dev.attest.api.ByteSlice;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serializer;
@@ -11,6 +13,7 @@ final class StoreCodec<T> {
     private final AccessScope access;
     private final Serializer<T> serializer;
     private final Deserializer<T> deserializer;
+    private final boolean isSlice;
 
     StoreCodec(String topic, String node, Serde<T> serde, AccessScope access) {
         this.node = node;
@@ -18,6 +21,7 @@ final class StoreCodec<T> {
         this.topic = topic;
         serializer = serde.serializer();
         deserializer = serde.deserializer();
+        isSlice = serde.equals(ByteSlice.SERDE);
     }
 
     void beginUse() {
@@ -25,15 +29,34 @@ final class StoreCodec<T> {
     }
 
     byte[] encode(T object) {
+        // The serializer can reuse its array, or return one that the caller still changes.
+        return serialize(object).clone();
+    }
+
+    /** Like {@link #encode}, without the copy. The result is valid until user code runs again. */
+    ByteSlice encodeSlice(T object) {
+        if (isSlice && object != null) {
+            beginUse();
+            return (ByteSlice) object;
+        }
+        return ByteSlice.wrap(serialize(object));
+    }
+
+    /** Like {@link #encodeSlice}, for a result that must outlast the call of {@code next}'s serializer. */
+    ByteSlice encodeSliceBefore(T object, StoreCodec<?> next) {
+        return next.isSlice || next.serializer.getClass() == ByteArraySerializer.class
+                ? encodeSlice(object)
+                : ByteSlice.wrap(encode(object));
+    }
+
+    private byte[] serialize(T object) {
         beginUse();
         byte[] bytes = serializer.serialize(topic, object);
+        access.getRevocation().throwIfRevoked();
         if (bytes == null) {
             throw new NullPointerException("a key, member or value of store " + topic + " is null after serialization");
         }
-        // The serializer can reuse its array, or return one that the caller still changes.
-        byte[] copy = bytes.clone();
-        access.getRevocation().throwIfRevoked();
-        return copy;
+        return bytes;
     }
 
     /** Decodes {@code bytes}, which the result can share: the caller must not pass an array that the store holds. */

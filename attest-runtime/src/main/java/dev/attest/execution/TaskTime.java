@@ -258,6 +258,10 @@ public final class TaskTime {
                     : timeMs;
         }
 
+        boolean hasCorrection() {
+            return correction != null;
+        }
+
         /** Returns whether the set {@code pairs} has the pair at {@code timeSeconds}. */
         boolean containsPair(WindowedSetReader pairs, byte[] key, byte[] member, long windowSeconds, long timeSeconds) {
             if (pairs.contains(key, member, timeSeconds)) {

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.api.ByteSlice;
 import dev.attest.api.KeyValueStore;
 import dev.attest.store.KeyValueBuffer;
 import java.util.Map;
@@ -22,7 +23,7 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
     }
 
     @Override
-    public final @Nullable V get(K key) {
+    public @Nullable V get(K key) {
         byte[] stored = entries.get(keys.encode(key));
         return stored == null || !isLive(stored) ? null : values.decode(extractValue(stored));
     }
@@ -40,11 +41,12 @@ class TypedKeyValueStore<K, V> implements KeyValueStore<K, V> {
 
     @Override
     public final void prefetch(K key) {
-        entries.prefetch(keys.encode(key));
+        ByteSlice bytes = keys.encodeSlice(key);
+        entries.prefetch(bytes.getArray(), bytes.getStart(), bytes.getLength());
     }
 
     @Override
-    public final void put(K key, @Nullable V value) {
+    public void put(K key, @Nullable V value) {
         if (value == null) {
             delete(key);
         } else {

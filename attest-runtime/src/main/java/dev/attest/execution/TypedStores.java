@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.api.ByteSlice;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.TimerSpec;
@@ -51,10 +52,15 @@ final class TypedStores {
         filters.merge(name, filter, Function::andThen);
     }
 
+    @SuppressWarnings("unchecked") // The Serdes prove the types.
     <K, V> TypedKeyValueStore<K, V> openKeyValueStore(KeyValueSpec<K, V> spec) {
         Duration timeToLive = spec.timeToLive();
         if (timeToLive != null) {
             return openExpiringStore(spec, timeToLive);
+        }
+        if (spec.keySerde().equals(ByteSlice.SERDE) && spec.valueSerde().equals(ByteSlice.SERDE)) {
+            return (TypedKeyValueStore<K, V>)
+                    new SliceKeyValueStore(getEntries(StoreLayout.getName(spec)), bind(spec, ByteSlice.SERDE), access);
         }
         return new TypedKeyValueStore<>(
                 getEntries(StoreLayout.getName(spec)),

@@ -1,18 +1,18 @@
 package dev.attest.execution;
 
+import dev.attest.api.ByteSlice;
 import dev.attest.api.WindowedSet;
-import dev.attest.store.WindowedSetBuffer;
 
 /** A {@link WindowedSet} over serialized pairs. */
 final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
-    private final WindowedSetBuffer pairs;
+    private final PendingMembers pairs;
     private final StoreCodec<K> keys;
     private final StoreCodec<M> members;
     private final long windowSeconds;
     private final TaskTime.StoreTime time;
 
     TypedWindowedSet(
-            WindowedSetBuffer pairs,
+            PendingMembers pairs,
             StoreCodec<K> keys,
             StoreCodec<M> members,
             long windowSeconds,
@@ -26,8 +26,8 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
 
     @Override
     public boolean contains(K key, M member) {
-        byte[] keyBytes = keys.encode(key);
-        return time.containsPair(pairs, keyBytes, members.encode(member), windowSeconds, time.getReadTimeMs() / 1000);
+        ByteSlice keyBytes = keys.encodeSliceBefore(key, members);
+        return containsPair(keyBytes, members.encodeSlice(member), time.getReadTimeMs() / 1000);
     }
 
     @Override
@@ -47,8 +47,8 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
 
     /** A present pair counts as absent if it expires both by {@code replayEndTimeMs} and before the new one. */
     private boolean addPair(K key, M member, long timestampMs, long minTimestampMs, long replayEndTimeMs) {
-        byte[] keyBytes = keys.encode(key);
-        byte[] memberBytes = members.encode(member);
+        ByteSlice keyBytes = keys.encodeSliceBefore(key, members);
+        ByteSlice memberBytes = members.encodeSlice(member);
         time.beginWrite(time.startsOwnTime() && pairs.isUnused());
         long timeSeconds = time.getTimeMs() / 1000;
         long timestampSeconds = Math.max(minTimestampMs, Math.min(timestampMs, time.getTimestampMs())) / 1000;
@@ -56,7 +56,7 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
                 Math.max(timeSeconds, Math.min(replayEndTimeMs / 1000, timestampSeconds + windowSeconds));
         if (timeSeconds - timestampSeconds > windowSeconds
                 || Math.max(timestampMs, 0) / 1000 < pairs.getExpiryFloorSeconds()
-                || time.containsPair(pairs, keyBytes, memberBytes, windowSeconds, lookupTimeSeconds)) {
+                || containsPair(keyBytes, memberBytes, lookupTimeSeconds)) {
             return false;
         }
         pairs.add(keyBytes, memberBytes, timestampSeconds);
@@ -65,6 +65,12 @@ final class TypedWindowedSet<K, M> implements WindowedSet<K, M> {
 
     @Override
     public void prefetch(K key, M member) {
-        pairs.prefetch(keys.encode(key), members.encode(member));
+        pairs.prefetch(keys.encodeSliceBefore(key, members), members.encodeSlice(member));
+    }
+
+    private boolean containsPair(ByteSlice key, ByteSlice member, long timeSeconds) {
+        return time.hasCorrection()
+                ? time.containsPair(pairs, key.toByteArray(), member.toByteArray(), windowSeconds, timeSeconds)
+                : pairs.contains(key, member, timeSeconds);
     }
 }

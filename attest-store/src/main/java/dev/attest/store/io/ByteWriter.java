@@ -65,7 +65,7 @@ public final class ByteWriter {
 
     public void writeBytes(byte[] source, int offset, int byteCount) {
         ensureRemaining(byteCount);
-        System.arraycopy(source, offset, array, length, byteCount);
+        Bytes.copy(source, offset, array, length, byteCount);
         length += byteCount;
     }
 

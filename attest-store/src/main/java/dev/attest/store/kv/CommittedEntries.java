@@ -97,13 +97,14 @@ final class CommittedEntries implements KeyValueReader {
         long[] keyHashes = new long[chunkSize];
         long[] addresses = new long[chunkSize];
         int[] missingPositions = new int[chunkSize];
+        int[] hintIndexes = new int[chunkSize];
         while (input.getRemaining() > 0) {
             int start = input.getPosition();
             int count = hashKeys(input, keyHashes);
-            index.loadVersions(keyHashes, 0, count, addresses, missingPositions);
+            index.loadVersions(keyHashes, 0, count, addresses, missingPositions, hintIndexes);
             input.setRange(start, input.getPosition() + input.getRemaining());
             for (int position = 0; position < count; position++) {
-                applyEntry(input, keyHashes[position]);
+                applyEntry(input, keyHashes[position], hintIndexes[position]);
             }
         }
         committedEnd = log.getTail();
@@ -121,13 +122,13 @@ final class CommittedEntries implements KeyValueReader {
         return count;
     }
 
-    private void applyEntry(ByteReader input, long keyHash) {
+    private void applyEntry(ByteReader input, long keyHash, int hintIndex) {
         byte[] array = input.getArray();
         int keyLength = input.readVarInt();
         int valueLength = input.readVarInt() - 1;
         int keyStart = input.skip(keyLength);
         int valueStart = input.skip(Math.max(0, valueLength));
-        long address = index.findVersion(array, keyStart, keyLength, keyHash);
+        long address = index.findVersion(array, keyStart, keyLength, keyHash, hintIndex);
         if (address < frozenEnd
                 || log.getValueLength(address) != valueLength
                 || log.hasFlag(address, VersionLog.CLEAN)) {

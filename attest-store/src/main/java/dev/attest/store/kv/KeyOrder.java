@@ -193,7 +193,8 @@ final class KeyOrder {
                 }
             }
             if (replacedCount > 1) {
-                index.loadVersions(keyHashes, 0, replacedCount, keyHashes, new int[replacedCount]);
+                index.loadVersions(
+                        keyHashes, 0, replacedCount, keyHashes, new int[replacedCount], new int[replacedCount]);
             }
         }
     }

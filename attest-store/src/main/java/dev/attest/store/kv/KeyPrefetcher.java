@@ -1,17 +1,22 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.io.ByteWriter;
+import dev.attest.store.io.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Loads announced keys into the CPU cache, a few at a time and just before their lookups: what is loaded when a whole
- * group of records is announced is evicted before its use (journal/hot-path.md). Changes no result.
+ * Loads announced keys into the CPU cache, a few at a time and just before their lookups: what is loaded when a whole group of
+ * records is announced is evicted before its use (journal/hot-path.md). Changes no result.
  */
 final class KeyPrefetcher {
     private static final int CHUNK_SIZE = 128;
-    /** Bounds the memory of hints that no lookup follows. */
+
+    /** Bound the memory of hints that no lookup follows. */
     private static final int MAX_KEY_COUNT = 1024;
+
+    private static final int MAX_KEY_BYTES = 256 << 10;
 
     /** Fewer reads than this never overlap. */
     private static final int MIN_BATCH_SIZE = 4;
@@ -19,68 +24,114 @@ final class KeyPrefetcher {
     /** With this many keys of a chunk missing, a longer batch of reads saves more than the CPU cache does. */
     private static final int DISK_BOUND_MISSING_COUNT = CHUNK_SIZE / 4;
 
+    /** The announced keys that a lookup can skip. */
+    private static final int MAX_SKIPPED_COUNT = 32;
+
     private final VersionIndex index;
-    private final List<byte[]> keys = new ArrayList<>();
     private final int[] missingPositions = new int[CHUNK_SIZE];
     private final long[] addresses = new long[CHUNK_SIZE];
+    private ByteWriter keys = new ByteWriter(0);
+    private int[] offsets = {0};
     private long[] keyHashes = {};
-    private int lookupCount;
+
+    /** For each loaded key, the slot of the index at which its search has ended. */
+    private int[] slots = {};
+
+    private int keyCount;
+    private int expectedKeyCount = 4;
+    private int nextPosition;
     private int loadedCount;
+    private boolean hasLookups;
 
     KeyPrefetcher(VersionIndex index) {
         this.index = index;
     }
 
-    void announceKey(byte[] key) {
-        if (lookupCount > 0 || keys.size() == MAX_KEY_COUNT) {
-            keys.clear();
-            lookupCount = 0;
-            loadedCount = 0;
+    void announceKey(byte[] array, int start, int length) {
+        if (hasLookups || keyCount == MAX_KEY_COUNT) {
+            clearKeys();
         }
-        keys.add(key);
+        if (length > MAX_KEY_BYTES - keys.getLength()) {
+            return;
+        }
+        if (keyCount == keyHashes.length) {
+            growArrays(length);
+        }
+        keys.writeBytes(array, start, length);
+        keyHashes[keyCount++] = Entries.hashKey(array, start, length);
+        offsets[keyCount] = keys.getLength();
     }
 
-    /**
-     * Assumes that the next lookup is that of the next announced key.
-     *
-     * @return announced keys that are not in memory and are worth reading together; usually none
-     */
-    List<byte[]> prepareLookup() {
-        return lookupCount < keys.size() && lookupCount == loadedCount ? loadChunks() : List.of();
+    private void clearKeys() {
+        keys.truncate(0);
+        keyCount = 0;
+        nextPosition = 0;
+        loadedCount = 0;
+        hasLookups = false;
     }
 
-    /** Follows each {@link #prepareLookup}, and returns the hash that {@code key} had when its chunk was loaded, or has now. */
-    long hashLookupKey(byte[] key) {
-        if (lookupCount >= keys.size()) {
-            return Entries.hashKey(key);
+    private void growArrays(int keyLength) {
+        int capacity = Math.max(2 * keyCount, expectedKeyCount);
+        if (keyCount == 0) {
+            keys = new ByteWriter((int) Math.min(MAX_KEY_BYTES, (long) capacity * (keyLength + 2)));
         }
-        long keyHash = keys.get(lookupCount) == key ? keyHashes[lookupCount] : Entries.hashKey(key);
-        if (++lookupCount == keys.size()) {
-            keys.clear();
-        }
-        return keyHash;
+        offsets = Arrays.copyOf(offsets, capacity + 1);
+        keyHashes = Arrays.copyOf(keyHashes, capacity);
+        slots = new int[capacity];
     }
 
-    /** When a key is announced, it has often just been written, and a load would wait for that. */
-    private void hashKeys(int from, int to) {
-        if (to > keyHashes.length) {
-            keyHashes = Arrays.copyOf(keyHashes, from + CHUNK_SIZE);
-        }
-        for (int position = from; position < to; position++) {
-            keyHashes[position] = Entries.hashKey(keys.get(position));
+    /** Frees the memory unless a lookup is expected, so that an idle task keeps none. */
+    void releaseArrays() {
+        if (keyCount > 0 && nextPosition == keyCount) {
+            expectedKeyCount = keyCount + keyCount / 4;
+            clearKeys();
+            keys = new ByteWriter(0);
+            offsets = new int[1];
+            keyHashes = new long[0];
+            slots = new int[0];
         }
     }
 
-    private List<byte[]> loadChunks() {
+    /** Returns the position of a key among the next announced ones, which it then passes, or -1. */
+    int findKey(byte[] array, int start, int length) {
+        hasLookups = true;
+        int end = Math.min(keyCount, nextPosition + MAX_SKIPPED_COUNT);
+        for (int position = nextPosition; position < end; position++) {
+            if (offsets[position + 1] - offsets[position] == length
+                    && Bytes.areEqual(length, keys.getArray(), offsets[position], array, start)) {
+                nextPosition = position + 1;
+                return position;
+            }
+        }
+        return -1;
+    }
+
+    long getKeyHash(int position) {
+        return keyHashes[position];
+    }
+
+    /** Requires {@link #isLoaded}. */
+    int getSlot(int position) {
+        return slots[position];
+    }
+
+    boolean isLoaded(int position) {
+        return position < loadedCount;
+    }
+
+    /** Loads the keys from {@code position} on. Returns those that are not in memory and are worth reading together; usually none. */
+    List<byte[]> loadChunks(int position) {
         List<byte[]> missingKeys = new ArrayList<>();
+        loadedCount = position;
         int missingCount;
         do {
             int start = loadedCount;
-            loadedCount = Math.min(keys.size(), start + CHUNK_SIZE);
-            hashKeys(start, loadedCount);
-            missingCount = index.loadVersions(keyHashes, start, loadedCount, addresses, missingPositions);
+            loadedCount = Math.min(keyCount, start + CHUNK_SIZE);
+            missingCount = index.loadVersions(keyHashes, start, loadedCount, addresses, missingPositions, slots);
             for (int missing = 0; missing < missingCount; missing++) {
-                missingKeys.add(keys.get(missingPositions[missing]));
+                int missingPosition = missingPositions[missing];
+                missingKeys.add(
+                        Arrays.copyOfRange(keys.getArray(), offsets[missingPosition], offsets[missingPosition + 1]));
             }
         } while (missingCount >= DISK_BOUND_MISSING_COUNT);
         return missingKeys.size() >= MIN_BATCH_SIZE ? missingKeys : List.of();

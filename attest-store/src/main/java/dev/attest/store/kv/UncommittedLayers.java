@@ -1,5 +1,6 @@
 package dev.attest.store.kv;
 
+import dev.attest.store.CorruptionException;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.ScanPage;
@@ -53,13 +54,32 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        byte[] uncached = loadVersion(key, /* isAbsenceCached= */ true);
+        byte[] uncached = loadVersion(key, 0, key.length, /* isAbsenceCached= */ true);
         return uncached != null ? uncached : log.copyValue(lastAddress);
     }
 
     @Override
+    public boolean readValue(byte[] key, int start, int length, ByteWriter target) {
+        byte[] uncached = loadVersion(key, start, length, /* isAbsenceCached= */ true);
+        if (uncached != null) {
+            target.writeBytes(uncached, 0, uncached.length);
+            return true;
+        }
+        int valueLength = log.getValueLength(lastAddress);
+        if (valueLength >= 0) {
+            target.writeBytes(log.getSegment(lastAddress), VersionLog.getKeyStart(lastAddress) + length, valueLength);
+        }
+        return valueLength >= 0;
+    }
+
+    @Override
     public void prefetch(byte[] key) {
-        prefetcher.announceKey(key);
+        prefetch(key, 0, key.length);
+    }
+
+    @Override
+    public void prefetch(byte[] key, int start, int length) {
+        prefetcher.announceKey(key, start, length);
     }
 
     @Override
@@ -69,20 +89,26 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     @Override
     public void put(byte[] key, byte[] value) {
-        if (lastAddress < sealedEnd || !log.tryReplaceValue(lastAddress, key, value)) {
-            writeValue(key, value, value.length);
+        put(key, 0, key.length, value, 0, value.length);
+    }
+
+    @Override
+    public void put(byte[] key, int keyStart, int keyLength, byte[] value, int valueStart, int valueLength) {
+        if (lastAddress < sealedEnd
+                || !log.tryReplaceValue(lastAddress, key, keyStart, keyLength, value, valueStart, valueLength)) {
+            writeValue(key, keyStart, keyLength, value, valueStart, valueLength);
         }
     }
 
     @Override
     public void delete(byte[] key) {
-        writeValue(key, Bytes.EMPTY, -1);
+        writeValue(key, 0, key.length, Bytes.EMPTY, 0, -1);
     }
 
     @Override
     public ScanPage scanPage(byte[] from, byte @Nullable [] to, int limit, int maxValueBytes) {
         requireOpen();
-        boolean startsInEmptyRange = isInEmptyRange(from);
+        boolean startsInEmptyRange = isInEmptyRange(from, 0, from.length);
         byte[] start = startsInEmptyRange ? emptyTo : from;
         if (limit <= 0 || start == null || (to != null && Arrays.compareUnsigned(start, to) >= 0)) {
             return ScanPage.EMPTY;
@@ -122,6 +148,7 @@ final class UncommittedLayers implements KeyValueBuffer {
             }
         }
         sweep.accept(openState);
+        prefetcher.releaseArrays();
         sealedEnd = end;
         sealedState = openState;
         openState = sealedState.copy();
@@ -155,12 +182,13 @@ final class UncommittedLayers implements KeyValueBuffer {
         isDropped = true;
     }
 
-    private void writeValue(byte[] key, byte[] value, int valueLength) {
-        if (lastAddress < log.getHead() || !log.hasVerifiedKey(lastAddress, key, 0, key.length, lastKeyHash)) {
-            byte[] uncached = loadVersion(key, /* isAbsenceCached= */ valueLength < 0);
+    private void writeValue(byte[] key, int keyStart, int keyLength, byte[] value, int valueStart, int valueLength) {
+        if (lastAddress < log.getHead() || !log.hasVerifiedKey(lastAddress, key, keyStart, keyLength, lastKeyHash)) {
+            byte[] uncached = loadVersion(key, keyStart, keyLength, /* isAbsenceCached= */ valueLength < 0);
             if (uncached != null) {
-                openState.removeEntry(key, lastKeyHash, uncached);
-                lastAddress = appendFirstVersion(key, lastKeyHash, valueLength < 0 ? null : value, 0);
+                byte[] keyCopy = Arrays.copyOfRange(key, keyStart, keyStart + keyLength);
+                openState.removeEntry(keyCopy, lastKeyHash, uncached);
+                lastAddress = appendFirstVersion(keyCopy, lastKeyHash, value, valueStart, valueLength, 0);
                 return;
             }
         }
@@ -174,7 +202,7 @@ final class UncommittedLayers implements KeyValueBuffer {
         int flags = !isFirstChange ? log.getFlags(address) : oldLength < 0 ? VersionLog.NEW : 0;
         if (!isOpen || oldLength != valueLength) {
             lastAddress = log.appendVersion(
-                    key, 0, key.length, valueLength, flags, isOpen ? log.getPrevious(address) : address);
+                    key, keyStart, keyLength, valueLength, flags, isOpen ? log.getPrevious(address) : address);
             committed.index.replaceVersion(lastKeyHash, address, lastAddress);
         }
         if (isOpen) {
@@ -183,9 +211,9 @@ final class UncommittedLayers implements KeyValueBuffer {
         if (isFirstChange && oldLength >= 0) {
             openState.addVersion(log, address, lastKeyHash, -1);
         }
-        log.setValue(lastAddress, lastKeyHash, value, 0);
-        if (oldLength < 0 && isInEmptyRange(key)) {
-            emptyTo = key;
+        log.setValue(lastAddress, lastKeyHash, value, valueStart);
+        if (oldLength < 0 && isInEmptyRange(key, keyStart, keyStart + keyLength)) {
+            emptyTo = Arrays.copyOfRange(key, keyStart, keyStart + keyLength);
         }
     }
 
@@ -193,28 +221,33 @@ final class UncommittedLayers implements KeyValueBuffer {
      * Sets {@code lastAddress} to the latest version of {@code key}, which is read from the runs if necessary, or to none.
      * Returns the value only if the runs have one that is not cached.
      */
-    private byte @Nullable [] loadVersion(byte[] key, boolean isAbsenceCached) {
+    private byte @Nullable [] loadVersion(byte[] key, int start, int length, boolean isAbsenceCached) {
         requireOpen();
-        List<byte[]> missingKeys = prefetcher.prepareLookup();
-        if (!missingKeys.isEmpty()) {
-            loadBatch(missingKeys);
-        }
-        long keyHash = prefetcher.hashLookupKey(key);
-        long address = committed.index.findVersion(key, 0, key.length, keyHash);
-        if (address == VersionLog.NONE) {
-            // The announced hash is wrong if the caller has reused the array for another key.
-            keyHash = Entries.hashKey(key);
-            address = committed.index.findVersion(key, 0, key.length, keyHash);
-        }
-        lastAddress = address;
-        lastKeyHash = keyHash;
-        if (address == VersionLog.NONE) {
-            byte[] value = committed.runs.findValue(key, keyHash);
-            if (value == null ? !isAbsenceCached : !isCacheable(value)) {
-                return value;
+        int position = prefetcher.findKey(key, start, length);
+        if (position < 0) {
+            lastKeyHash = Entries.hashKey(key, start, length);
+            lastAddress = committed.index.findVersion(key, start, length, lastKeyHash);
+        } else {
+            if (!prefetcher.isLoaded(position)) {
+                loadBatch(prefetcher.loadChunks(position));
             }
-            lastAddress = cacheValue(key, keyHash, value);
+            lastKeyHash = prefetcher.getKeyHash(position);
+            lastAddress = committed.index.findVersion(key, start, length, lastKeyHash, prefetcher.getSlot(position));
         }
+        return lastAddress == VersionLog.NONE
+                ? loadFromRuns(Arrays.copyOfRange(key, start, start + length), isAbsenceCached)
+                : null;
+    }
+
+    private byte @Nullable [] loadFromRuns(byte[] key, boolean isAbsenceCached) {
+        if (lastKeyHash != Entries.hashKey(key)) {
+            throw new CorruptionException("the hash of an announced key is damaged in memory");
+        }
+        byte[] value = committed.runs.findValue(key, lastKeyHash);
+        if (value == null ? !isAbsenceCached : !isCacheable(value)) {
+            return value;
+        }
+        lastAddress = cacheValue(key, lastKeyHash, value);
         return null;
     }
 
@@ -223,6 +256,9 @@ final class UncommittedLayers implements KeyValueBuffer {
     }
 
     private void loadBatch(List<byte[]> keys) {
+        if (keys.isEmpty()) {
+            return;
+        }
         committed.runs.findValues(keys, (key, value) -> {
             long keyHash = Entries.hashKey(key);
             // A version in memory is at least as new as that of the runs.
@@ -234,19 +270,21 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     /** Adds what the runs hold for {@code key}, which has no version in memory, and returns its address. */
     private long cacheValue(byte[] key, long keyHash, byte @Nullable [] value) {
-        return appendFirstVersion(key, keyHash, value, VersionLog.CLEAN | (value == null ? VersionLog.NEW : 0));
+        return value == null
+                ? appendFirstVersion(key, keyHash, Bytes.EMPTY, 0, -1, VersionLog.CLEAN | VersionLog.NEW)
+                : appendFirstVersion(key, keyHash, value, 0, value.length, VersionLog.CLEAN);
     }
 
-    private long appendFirstVersion(byte[] key, long keyHash, byte @Nullable [] value, int flags) {
-        long address = log.appendVersion(key, 0, key.length, value == null ? -1 : value.length, flags, VersionLog.NONE);
-        log.setValue(address, keyHash, value == null ? Bytes.EMPTY : value, 0);
+    private long appendFirstVersion(byte[] key, long keyHash, byte[] value, int start, int length, int flags) {
+        long address = log.appendVersion(key, 0, key.length, length, flags, VersionLog.NONE);
+        log.setValue(address, keyHash, value, start);
         committed.index.replaceVersion(keyHash, VersionLog.NONE, address);
         return address;
     }
 
-    private boolean isInEmptyRange(byte[] key) {
-        return (emptyTo == null || Arrays.compareUnsigned(key, emptyTo) < 0)
-                && Arrays.compareUnsigned(key, emptyFrom) >= 0;
+    private boolean isInEmptyRange(byte[] key, int start, int end) {
+        return (emptyTo == null || Arrays.compareUnsigned(key, start, end, emptyTo, 0, emptyTo.length) < 0)
+                && Arrays.compareUnsigned(key, start, end, emptyFrom, 0, emptyFrom.length) >= 0;
     }
 
     private void requireOpen() {

@@ -23,6 +23,9 @@ final class VersionIndex {
     private long base;
     private boolean hasSeededTags;
 
+    /** The slot that a search has found last, which {@link #replaceVersion} usually changes. It can be outdated. */
+    private int lastIndex;
+
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing loads that only fill the cache.
     private long loadedSum;
 
@@ -44,12 +47,27 @@ final class VersionIndex {
                         array, start, length, keyHash, computeTag(SeededHash.hashBytes(array, start, length)));
     }
 
+    /** Like the other {@code findVersion}, but first tries the slot at {@code hintIndex}, which can be any non-negative number. */
+    long findVersion(byte[] array, int start, int length, long keyHash, int hintIndex) {
+        int index = hintIndex & (slots.length - 1);
+        long relativeAddress = getSlot(index) ^ computeTag(keyHash);
+        long address = base + relativeAddress;
+        if (relativeAddress >>> Integer.SIZE == 0
+                && address >= log.getHead()
+                && log.hasVerifiedKey(address, array, start, length, keyHash)) {
+            lastIndex = index;
+            return address;
+        }
+        return findVersion(array, start, length, keyHash);
+    }
+
     private long findTaggedVersion(byte[] array, int start, int length, long keyHash, long tag) {
         for (int index = computeFirstIndex(tag); getSlot(index) != 0; index = computeNextIndex(index)) {
             long address = base + (getSlot(index) ^ tag);
             if ((getSlot(index) & ~ADDRESS_MASK) == tag
                     && address >= log.getHead()
                     && log.hasVerifiedKey(address, array, start, length, keyHash)) {
+                lastIndex = index;
                 return address;
             }
         }
@@ -62,9 +80,10 @@ final class VersionIndex {
      *
      * @param addresses is overwritten, and can be {@code keyHashes}
      * @param missingPositions receives the positions in {@code keyHashes} of nearly all keys that are not in memory
+     * @param hintIndexes receives, at the position of each key, a hint for {@link #findVersion(byte[], int, int, long, int)}
      * @return the number of those positions
      */
-    int loadVersions(long[] keyHashes, int from, int to, long[] addresses, int[] missingPositions) {
+    int loadVersions(long[] keyHashes, int from, int to, long[] addresses, int[] missingPositions, int[] hintIndexes) {
         long sum = 0;
         for (int position = from; position < to; position++) {
             sum += slots[computeFirstIndex(computeTag(keyHashes[position]))];
@@ -76,6 +95,7 @@ final class VersionIndex {
             while (getSlot(index) != 0 && (getSlot(index) & ~ADDRESS_MASK) != tag) {
                 index = computeNextIndex(index);
             }
+            hintIndexes[position] = index;
             if (isLive(getSlot(index))) {
                 addresses[foundCount++] = base + (getSlot(index) & ADDRESS_MASK);
             } else {
@@ -120,6 +140,8 @@ final class VersionIndex {
                 index = computeNextIndex(index);
             }
             usedCount += getSlot(index) == 0 ? 1 : 0;
+        } else if (slots[lastIndex & (slots.length - 1)] == encodeSlot(tag | (current - base))) {
+            index = lastIndex & (slots.length - 1);
         } else {
             while (getSlot(index) != (tag | (current - base))) {
                 if (getSlot(index) == 0) {
@@ -159,7 +181,11 @@ final class VersionIndex {
     }
 
     private void setSlot(int index, long slot) {
-        slots[index] = slot | (Long.bitCount(slot) & 1) * PARITY_BIT;
+        slots[index] = encodeSlot(slot);
+    }
+
+    private static long encodeSlot(long slot) {
+        return slot | (Long.bitCount(slot) & 1) * PARITY_BIT;
     }
 
     private static long decodeSlot(long encoded) {

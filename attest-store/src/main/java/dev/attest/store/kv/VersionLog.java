@@ -81,7 +81,7 @@ final class VersionLog {
         Bytes.putInt(segment, offset, (keyLength << FLAG_BITS) | flags);
         Bytes.putInt(segment, offset + 8, valueLength);
         Bytes.putInt(segment, offset + 12, previous < head ? 0 : Math.toIntExact(address - previous));
-        System.arraycopy(keyArray, keyStart, segment, offset + HEADER_BYTES, keyLength);
+        Bytes.copy(keyArray, keyStart, segment, offset + HEADER_BYTES, keyLength);
         tail = computeEnd(address, byteCount);
         return address;
     }
@@ -94,23 +94,24 @@ final class VersionLog {
         int valueLength = getValueLength(address);
         // A load of the bytes that were just copied would wait until all earlier stores have reached the cache.
         Bytes.putInt(segment, offset + 4, computeChecksum(segment, offset, keyHash, array, start));
-        System.arraycopy(array, start, segment, valueStart, Math.max(0, valueLength));
+        Bytes.copy(array, start, segment, valueStart, Math.max(0, valueLength));
     }
 
     /** A faster {@link #setValue}. Returns false unless the version is a change of {@code key} with the value's length. */
-    boolean tryReplaceValue(long address, byte[] key, byte[] value) {
+    boolean tryReplaceValue(
+            long address, byte[] key, int keyStart, int keyLength, byte[] value, int start, int length) {
         byte[] segment = getSegment(address);
         int offset = getOffset(address);
-        if ((Bytes.getInt(segment, offset) & ~NEW) != (long) key.length << FLAG_BITS
-                || Bytes.getInt(segment, offset + 8) != value.length
-                || !Bytes.areEqual(key.length, segment, offset + HEADER_BYTES, key, 0)) {
+        if ((Bytes.getInt(segment, offset) & ~NEW) != (long) keyLength << FLAG_BITS
+                || Bytes.getInt(segment, offset + 8) != length
+                || !Bytes.areEqual(keyLength, segment, offset + HEADER_BYTES, key, keyStart)) {
             return false;
         }
         // The checksum changes by the difference, so a damaged version still fails its next verification.
-        int valueStart = offset + HEADER_BYTES + key.length;
-        int difference = hashValue(value, 0, value.length) - hashValue(segment, valueStart, value.length);
+        int valueStart = offset + HEADER_BYTES + keyLength;
+        int difference = hashValue(value, start, length) - hashValue(segment, valueStart, length);
         Bytes.putInt(segment, offset + 4, Bytes.getInt(segment, offset + 4) + difference);
-        System.arraycopy(value, 0, segment, valueStart, value.length);
+        Bytes.copy(value, start, segment, valueStart, length);
         return true;
     }
 

@@ -192,9 +192,9 @@ final class EntryLog {
         if (prefix != PairHasher.getPrefix(pairs.getHashes()[index])) {
             return false;
         }
-        byte[] key = pairs.getKey(index);
         if (pairs.isMember(index, getShape(offset), array, offset + HEADER_BYTES)
-                && keys.isKey(getKeyCode(offset), key, 0, key.length)) {
+                && keys.isKey(
+                        getKeyCode(offset), pairs.getArray(), pairs.getKeyOffset(index), pairs.getKeyLength(index))) {
             return true;
         }
         // A damaged pair must not look like another one with the same prefix.

@@ -36,14 +36,18 @@ final class Members {
         return shape >>> KIND_BITS;
     }
 
-    /** Writes at most {@code member.length} bytes at {@code offset} and returns the shape. */
     static int pack(byte[] member, byte[] target, int offset) {
-        int kind = member.length == UUID_TEXT_BYTES ? packUuid(member, target, offset) : RAW;
+        return pack(member, 0, member.length, target, offset);
+    }
+
+    /** Writes at most {@code length} bytes at {@code offset} and returns the shape. */
+    static int pack(byte[] member, int start, int length, byte[] target, int offset) {
+        int kind = length == UUID_TEXT_BYTES ? packUuid(member, start, target, offset) : RAW;
         if (kind != RAW) {
             return getShape(kind, UUID_BYTES);
         }
-        System.arraycopy(member, 0, target, offset, member.length);
-        return getShape(RAW, member.length);
+        Bytes.copy(member, start, target, offset, length);
+        return getShape(RAW, length);
     }
 
     /** Reverses {@link #pack}. */
@@ -70,19 +74,21 @@ final class Members {
             Bytes.putLong(target, targetOffset, Bytes.getLong(source, sourceOffset));
             Bytes.putLong(target, targetOffset + 8, Bytes.getLong(source, sourceOffset + 8));
         } else {
-            System.arraycopy(source, sourceOffset, target, targetOffset, getLength(shape));
+            Bytes.copy(source, sourceOffset, target, targetOffset, getLength(shape));
         }
     }
 
     /** Converts 8 digits at a time, and accepts the text only if formatting the digits gives the same bytes. */
-    private static int packUuid(byte[] text, byte[] target, int offset) {
-        if (text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-') {
+    private static int packUuid(byte[] text, int start, byte[] target, int offset) {
+        if (text[start + 8] != '-' || text[start + 13] != '-' || text[start + 18] != '-' || text[start + 23] != '-') {
             return RAW;
         }
-        long text0 = Bytes.getLong(text, 0);
-        long text1 = Integer.toUnsignedLong(Bytes.getInt(text, 9)) | (long) Bytes.getInt(text, 14) << 32;
-        long text2 = Integer.toUnsignedLong(Bytes.getInt(text, 19)) | (long) Bytes.getInt(text, 24) << 32;
-        long text3 = Bytes.getLong(text, 28);
+        long text0 = Bytes.getLong(text, start);
+        long text1 =
+                Integer.toUnsignedLong(Bytes.getInt(text, start + 9)) | (long) Bytes.getInt(text, start + 14) << 32;
+        long text2 =
+                Integer.toUnsignedLong(Bytes.getInt(text, start + 19)) | (long) Bytes.getInt(text, start + 24) << 32;
+        long text3 = Bytes.getLong(text, start + 28);
         Bytes.putLong(target, offset, parseDigits(text0) | parseDigits(text1) << 4);
         Bytes.putLong(target, offset + 8, parseDigits(text2) | parseDigits(text3) << 4);
         if (isHex(text0, 'a') && isHex(text1, 'a') && isHex(text2, 'a') && isHex(text3, 'a')) {

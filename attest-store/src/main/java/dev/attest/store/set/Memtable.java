@@ -85,17 +85,17 @@ final class Memtable {
 
     /** Adds to the open layer. */
     void addPair(PairBatch pairs, int index, long timestamp) {
-        byte[] key = pairs.getKey(index);
         long hash = pairs.getHashes()[index];
-        int keyCode = openLayer.getKeys().findOrAddKey(pairs.getKeyHashes()[index], key, 0, key.length);
+        int keyCode = openLayer
+                .getKeys()
+                .findOrAddKey(
+                        pairs.getKeyHashes()[index],
+                        pairs.getArray(),
+                        pairs.getKeyOffset(index),
+                        pairs.getKeyLength(index));
         int address = getLength();
         openLayer.appendEntry(
-                hash,
-                timestamp,
-                keyCode,
-                pairs.getShape(index),
-                pairs.getPackedMembers(),
-                pairs.getMemberOffset(index));
+                hash, timestamp, keyCode, pairs.getShape(index), pairs.getArray(), pairs.getMemberOffset(index));
         if (indexedLength == address && isIndexUsable()) {
             insertEntry(getIndexedPrefix(pairs, index), address);
             indexedLength = getLength();

@@ -3,18 +3,21 @@ package dev.attest.store.set;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 
-/** Pairs to look up, packed and hashed once, with the newest timestamp found so far for each. */
+/** Pairs to look up, copied, packed and hashed once, with the newest timestamp found so far for each. */
 final class PairBatch {
     private final PairHasher hasher;
-    private byte[][] keys = {};
-    private byte[][] members = {};
+
+    /** For each pair: its key, its packed member and, if that is a UUID, its text. */
+    private byte[] array = {};
+
+    /** The start of each pair, and the end of the last. */
+    private int[] keyOffsets = {0};
+
+    private int[] memberOffsets = {};
     private long[] keyHashes = {};
     private long[] hashes = {};
     private long[] timestamps = {};
     private int[] shapes = {};
-    private int[] offsets = {};
-    private byte[] packedMembers = {};
-    private int packedLength;
     private int size;
     private int expectedSize;
 
@@ -22,46 +25,58 @@ final class PairBatch {
         this.hasher = hasher;
     }
 
-    /** Throws {@link IllegalArgumentException} if the pair is longer than {@link Members#MAX_PAIR_BYTES}. */
     void addPair(byte[] key, byte[] member) {
-        if (isTooLong(key, member)) {
+        addPair(key, 0, key.length, member, 0, member.length);
+    }
+
+    /** Throws {@link IllegalArgumentException} if the pair is longer than {@link Members#MAX_PAIR_BYTES}. */
+    void addPair(byte[] key, int keyStart, int keyLength, byte[] member, int memberStart, int memberLength) {
+        if (isTooLong(keyLength, memberLength)) {
             throw new IllegalArgumentException("a windowed set holds at most %d bytes of key and member, not %d + %d"
-                    .formatted(Members.MAX_PAIR_BYTES, key.length, member.length));
+                    .formatted(Members.MAX_PAIR_BYTES, keyLength, memberLength));
         }
         if (size == hashes.length) {
             resizeArrays(Capacities.chooseCapacity(size + 1, expectedSize));
         }
-        if (packedLength + member.length > packedMembers.length) {
-            packedMembers = Arrays.copyOf(
-                    packedMembers, Math.max(2 * packedLength, hashes.length * Members.UUID_BYTES) + member.length);
+        int memberOffset = keyOffsets[size] + keyLength;
+        int maxEnd = memberOffset + Members.UUID_BYTES + memberLength;
+        if (maxEnd > array.length) {
+            // The remaining pairs probably have the average size.
+            array = Arrays.copyOf(
+                    array, Math.max(maxEnd + maxEnd / 2, (maxEnd / (size + 1) + 2) * Math.min(hashes.length, 1024)));
         }
-        int shape = Members.pack(member, packedMembers, packedLength);
-        long keyHash = hasher.hashKey(key, 0, key.length);
-        keys[size] = key;
-        members[size] = member;
+        Bytes.copy(key, keyStart, array, keyOffsets[size], keyLength);
+        int shape = Members.pack(member, memberStart, memberLength, array, memberOffset);
+        int end = memberOffset + Members.getLength(shape);
+        if (Members.getKind(shape) != Members.RAW) {
+            Bytes.copy(member, memberStart, array, end, memberLength);
+            end += memberLength;
+        }
+        long keyHash = hasher.hashKey(key, keyStart, keyLength);
         keyHashes[size] = keyHash;
-        hashes[size] = hasher.hashPair(keyHash, shape, packedMembers, packedLength);
+        hashes[size] = Members.getKind(shape) == Members.RAW
+                ? hasher.hashPair(keyHash, shape, member, memberStart)
+                : hasher.hashPair(keyHash, shape, array, memberOffset);
         shapes[size] = shape;
-        offsets[size++] = packedLength;
-        packedLength += Members.getLength(shape);
+        memberOffsets[size++] = memberOffset;
+        keyOffsets[size] = end;
     }
 
-    static boolean isTooLong(byte[] key, byte[] member) {
-        return (long) key.length + member.length > Members.MAX_PAIR_BYTES;
+    static boolean isTooLong(int keyLength, int memberLength) {
+        return (long) keyLength + memberLength > Members.MAX_PAIR_BYTES;
     }
 
     void clear() {
         size = 0;
-        packedLength = 0;
     }
 
     /** Clears the batch and frees its memory, so that an idle task keeps none. */
     void releaseArrays() {
         if (size > 0) {
-            expectedSize = size;
+            expectedSize = size + size / 4;
             clear();
             resizeArrays(0);
-            packedMembers = Bytes.EMPTY;
+            array = Bytes.EMPTY;
         }
     }
 
@@ -69,21 +84,37 @@ final class PairBatch {
         return size;
     }
 
-    boolean isPair(int index, byte[] key, byte[] member) {
-        return Arrays.equals(members[index], member) && Arrays.equals(keys[index], key);
+    boolean isPair(
+            int index, byte[] key, int keyStart, int keyLength, byte[] member, int memberStart, int memberLength) {
+        int textStart = memberOffsets[index] + (Members.getKind(shapes[index]) == Members.RAW ? 0 : Members.UUID_BYTES);
+        return keyOffsets[index + 1] - textStart == memberLength
+                && Bytes.areEqual(memberLength, array, textStart, member, memberStart)
+                && isKey(index, key, keyStart, keyLength);
     }
 
-    boolean isMember(int index, int shape, byte[] array, int offset) {
+    boolean isKey(int index, byte[] key, int start, int length) {
+        return getKeyLength(index) == length && Bytes.areEqual(length, array, keyOffsets[index], key, start);
+    }
+
+    boolean isMember(int index, int shape, byte[] member, int offset) {
         return shape == shapes[index]
-                && Bytes.areEqual(Members.getLength(shape), packedMembers, offsets[index], array, offset);
+                && Bytes.areEqual(Members.getLength(shape), array, memberOffsets[index], member, offset);
     }
 
     PackedPair getPair(int index) {
-        return new PackedPair(shapes[index], packedMembers, offsets[index], () -> keys[index]);
+        return new PackedPair(shapes[index], array, memberOffsets[index], () -> copyKey(index));
     }
 
-    byte[] getKey(int index) {
-        return keys[index];
+    byte[] copyKey(int index) {
+        return Arrays.copyOfRange(array, keyOffsets[index], memberOffsets[index]);
+    }
+
+    int getKeyOffset(int index) {
+        return keyOffsets[index];
+    }
+
+    int getKeyLength(int index) {
+        return memberOffsets[index] - keyOffsets[index];
     }
 
     long[] getKeyHashes() {
@@ -98,12 +129,13 @@ final class PairBatch {
         return shapes[index];
     }
 
-    byte[] getPackedMembers() {
-        return packedMembers;
+    /** Returns the array that holds the keys and the packed members. */
+    byte[] getArray() {
+        return array;
     }
 
     int getMemberOffset(int index) {
-        return offsets[index];
+        return memberOffsets[index];
     }
 
     long getTimestamp(int index) {
@@ -119,12 +151,11 @@ final class PairBatch {
     }
 
     private void resizeArrays(int capacity) {
-        keys = Arrays.copyOf(keys, capacity);
-        members = Arrays.copyOf(members, capacity);
+        keyOffsets = Arrays.copyOf(keyOffsets, capacity + 1);
+        memberOffsets = Arrays.copyOf(memberOffsets, capacity);
         keyHashes = Arrays.copyOf(keyHashes, capacity);
         hashes = Arrays.copyOf(hashes, capacity);
         timestamps = Arrays.copyOf(timestamps, capacity);
         shapes = Arrays.copyOf(shapes, capacity);
-        offsets = Arrays.copyOf(offsets, capacity);
     }
 }

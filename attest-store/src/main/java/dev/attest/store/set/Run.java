@@ -7,7 +7,6 @@ import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.table.MemoryAccount;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -269,17 +268,16 @@ final class Run {
 
     private long searchBlock(int blockIndex, byte[] block, PairBatch pairs, int pairIndex) {
         file.readBlock(blockIndex, block);
-        byte[] key = pairs.getKey(pairIndex);
         int expectedShape = pairs.getShape(pairIndex);
         // Most entries differ in the first byte of the member.
         boolean isEmpty = Members.getLength(expectedShape) == 0;
-        byte firstByte = isEmpty ? 0 : pairs.getPackedMembers()[pairs.getMemberOffset(pairIndex)];
+        byte firstByte = isEmpty ? 0 : pairs.getArray()[pairs.getMemberOffset(pairIndex)];
         long timestamp = SetState.NO_TIMESTAMP;
         int end = EntryFormat.readBlockEnd(block, 0);
         // Any word is right for a shorter member, which is no UUID.
         long firstWord = Members.getLength(expectedShape) < Long.BYTES
                 ? 0
-                : Bytes.getLong(pairs.getPackedMembers(), pairs.getMemberOffset(pairIndex));
+                : Bytes.getLong(pairs.getArray(), pairs.getMemberOffset(pairIndex));
         for (int offset = format.skipOtherUuids(block, EntryFormat.BLOCK_HEADER_BYTES, end, firstWord);
                 offset < end;
                 offset = format.skipOtherUuids(block, offset, end, firstWord)) {
@@ -299,9 +297,9 @@ final class Run {
                 if (offset > end) {
                     throw describeMalformedEntry();
                 }
-                isMatch = isMatch && Arrays.equals(key, 0, key.length, block, offset - keyLength, offset);
+                isMatch = isMatch && pairs.isKey(pairIndex, block, offset - keyLength, keyLength);
             } else {
-                isMatch = isMatch && loadIndex().isDictionaryKey(keyCode, key);
+                isMatch = isMatch && loadIndex().isDictionaryKey(keyCode, pairs.copyKey(pairIndex));
             }
             if (isMatch) {
                 timestamp = Math.max(timestamp, format.getTimestamp(header));

@@ -51,21 +51,28 @@ final class SetBuffer implements WindowedSetBuffer {
     }
 
     @Override
-    public void prefetch(byte[] key, byte[] member) {
+    public void prefetch(byte[] key, int keyStart, int keyLength, byte[] member, int memberStart, int memberLength) {
         if (hasLookups || announced.getSize() == MAX_BATCH_SIZE) {
             startBatch();
         }
-        if (!PairBatch.isTooLong(key, member)) {
-            announced.addPair(key, member);
+        if (!PairBatch.isTooLong(keyLength, memberLength)) {
+            announced.addPair(key, keyStart, keyLength, member, memberStart, memberLength);
         }
     }
 
     @Override
-    public boolean contains(byte[] key, byte[] member, long streamTimeSeconds) {
+    public boolean contains(
+            byte[] key,
+            int keyStart,
+            int keyLength,
+            byte[] member,
+            int memberStart,
+            int memberLength,
+            long streamTimeSeconds) {
         requireOpen();
         hasLookups = true;
         PairBatch pairs = announced;
-        int index = findAnnouncedPair(key, member);
+        int index = findAnnouncedPair(key, keyStart, keyLength, member, memberStart, memberLength);
         if (index < 0) {
             pairs = unannounced;
             index = 0;
@@ -86,17 +93,24 @@ final class SetBuffer implements WindowedSetBuffer {
     }
 
     @Override
-    public void add(byte[] key, byte[] member, long timestampSeconds) {
+    public void add(
+            byte[] key,
+            int keyStart,
+            int keyLength,
+            byte[] member,
+            int memberStart,
+            int memberLength,
+            long timestampSeconds) {
         requireOpen();
         if (timestampSeconds < 0 || timestampSeconds > SetState.MAX_TIMESTAMP) {
             throw new IllegalArgumentException(
                     "timestampSeconds must be from 0 to " + SetState.MAX_TIMESTAMP + ", not " + timestampSeconds);
         }
         hasAdditions = true;
-        if (cursor > 0 && announced.isPair(cursor - 1, key, member)) {
+        if (cursor > 0 && announced.isPair(cursor - 1, key, keyStart, keyLength, member, memberStart, memberLength)) {
             memtable.addPair(announced, cursor - 1, timestampSeconds);
         } else {
-            loadUnannouncedPair(key, member);
+            loadUnannouncedPair(key, keyStart, keyLength, member, memberStart, memberLength);
             memtable.addPair(unannounced, 0, timestampSeconds);
         }
     }
@@ -166,25 +180,30 @@ final class SetBuffer implements WindowedSetBuffer {
     }
 
     /** Returns the index of the pair in the rest of the batch, or else -1 with the pair in {@link #unannounced}. */
-    private int findAnnouncedPair(byte[] key, byte[] member) {
-        if (cursor < announced.getSize() && announced.isPair(cursor, key, member)) {
+    private int findAnnouncedPair(
+            byte[] key, int keyStart, int keyLength, byte[] member, int memberStart, int memberLength) {
+        if (cursor < announced.getSize()
+                && announced.isPair(cursor, key, keyStart, keyLength, member, memberStart, memberLength)) {
             return cursor;
         }
-        loadUnannouncedPair(key, member);
+        loadUnannouncedPair(key, keyStart, keyLength, member, memberStart, memberLength);
         long hash = unannounced.getHashes()[0];
         long[] hashes = announced.getHashes();
         for (int index = cursor + 1; index < Math.min(announced.getSize(), cursor + MAX_PROBE_SIZE); index++) {
-            if (hashes[index] == hash && announced.isPair(index, key, member)) {
+            if (hashes[index] == hash
+                    && announced.isPair(index, key, keyStart, keyLength, member, memberStart, memberLength)) {
                 return index;
             }
         }
         return -1;
     }
 
-    private void loadUnannouncedPair(byte[] key, byte[] member) {
-        if (unannounced.getSize() == 0 || !unannounced.isPair(0, key, member)) {
+    private void loadUnannouncedPair(
+            byte[] key, int keyStart, int keyLength, byte[] member, int memberStart, int memberLength) {
+        if (unannounced.getSize() == 0
+                || !unannounced.isPair(0, key, keyStart, keyLength, member, memberStart, memberLength)) {
             unannounced.clear();
-            unannounced.addPair(key, member);
+            unannounced.addPair(key, keyStart, keyLength, member, memberStart, memberLength);
         }
     }
 

@@ -59,9 +59,8 @@ class SetCollisionTest {
                 keyCount,
                 FilterBuilder.forUnsortedHashes(pairs.getSize(), memory));
         for (int index = 0; index < pairs.getSize(); index++) {
-            int keyCode = writer.assignKeyCode(0, pairs.getKey(index), 0, pairs.getKey(index).length);
-            writer.writeEntry(
-                    0, 0, keyCode, pairs.getShape(index), pairs.getPackedMembers(), pairs.getMemberOffset(index));
+            int keyCode = writer.assignKeyCode(0, pairs.copyKey(index), 0, pairs.copyKey(index).length);
+            writer.writeEntry(0, 0, keyCode, pairs.getShape(index), pairs.getArray(), pairs.getMemberOffset(index));
         }
         writer.addHashes(pairs.getHashes(), pairs.getSize());
         Run run = writer.finishRun(null, memory);
