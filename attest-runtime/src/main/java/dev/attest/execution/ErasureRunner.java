@@ -37,6 +37,9 @@ final class ErasureRunner implements ErasureQueue {
     private @Nullable ErasureScan scan;
     private boolean needsTombstoneStore;
 
+/** The timestamp of the last record that {@link #admitInput} has judged. */
+private long nextTimeMs = Long.MIN_VALUE;
+
     ErasureRunner(
             Application application,
             String applicationId,
@@ -111,7 +114,7 @@ final class ErasureRunner implements ErasureQueue {
     private boolean isDue(Pending next) {
         return next.hasPositions()
                 ? inputs.stream().allMatch(input -> hasReached(input, next.erasure))
-                : next.endOffsets.entrySet().stream()
+                : nextTimeMs > next.erasure.streamTimeMs() || next.endOffsets.entrySet().stream()
                         .allMatch(end -> end.getValue().poll()
                                 && end.getKey().hasReached(end.getValue().getResult()));
     }
@@ -130,9 +133,11 @@ final class ErasureRunner implements ErasureQueue {
     /** Returns {@code selected} unless its first record follows a pending tombstone. Otherwise returns an input whose first record does not, or null. */
     @Nullable
     InputRunner<?, ?> admitInput(InputRunner<?, ?> selected) {
-        if (selected.getMode() == InputMode.PRIORITY || precedesTombstones(selected)) {
-            return selected;
-        }
+        if (selected.getMode() == InputMode.PRIORITY) { return selected; }
+if (precedesTombstones(selected)) {
+  nextTimeMs = selected.getMode() == InputMode.UNTIMED ? Long.MIN_VALUE : selected.getChecks().getMergeTimeMs();
+  return pending.stream().anyMatch(next -> !next.hasPositions() && nextTimeMs > next.erasure.streamTimeMs()) ? null : selected;
+}
         for (InputRunner<?, ?> other : inputs) {
             if (other.getMode() != InputMode.PRIORITY && other.getQueue().fill() && precedesTombstones(other)) {
                 return other;
@@ -159,7 +164,7 @@ final class ErasureRunner implements ErasureQueue {
             return;
         }
         Erasure tombstone =
-                next.hasPositions() ? erasure : new Erasure(erasure.id(), erasure.subjectHash(), getPositions());
+                next.hasPositions() ? erasure : new Erasure(erasure.id(), erasure.subjectHash(), getPositions(), scope.getTime().getStreamTimeMs());
         matches.forEach(match -> runTransaction(() -> match.store().delete(match.key())));
         runTransaction(() -> tombstones.addTombstone(tombstone));
         outcomes.add(new Outcome(erasure.id(), next.hasPositions() ? Optional.empty() : Optional.of(tombstone)));

@@ -14,13 +14,14 @@ import java.util.UUID;
  *
  * @param subjectHash a result of {@link #hashSubject}
  * @param positions by the {@linkplain dev.attest.log.InputNames name} of each input partition that is not a priority input's
+ * @param streamTimeMs the task's at those positions, for a replay whose offsets differ. A request has {@link Long#MAX_VALUE}
  */
-public record Erasure(UUID id, String subjectHash, SortedMap<String, Position> positions) {
+public record Erasure(UUID id, String subjectHash, SortedMap<String, Position> positions, long streamTimeMs) {
     /** The offset of the first record that follows an erasure. */
     public record Position(UUID topicId, long offset) {}
 
     public static Erasure createRequest(UUID id, String applicationId, byte[] subject) {
-        return new Erasure(id, hashSubject(applicationId, subject), Collections.emptySortedMap());
+        return new Erasure(id, hashSubject(applicationId, subject), Collections.emptySortedMap(), Long.MAX_VALUE);
     }
 
     /** Returns the SHA-256 of the application ID, a zero byte and {@code subject}, in hexadecimal. */

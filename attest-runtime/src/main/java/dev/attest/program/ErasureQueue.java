@@ -14,8 +14,8 @@ public interface ErasureQueue {
     record Outcome(UUID id, Optional<Erasure> tombstone) {}
 
     /**
-     * Schedules {@code erasure}, unless the state has its tombstone. A tombstone is applied at its positions. A request, or a tombstone
-     * of other topic IDs, is applied once the task has processed all input that precedes this call.
+     * Schedules {@code erasure}, unless the state has its tombstone. A tombstone is applied at its positions. A request is applied
+ * once the task has processed all input that precedes this call. So is a tombstone of other topic IDs, unless a record follows its stream time earlier.
      */
     void addErasure(Erasure erasure);
 

@@ -1,5 +1,7 @@
 package dev.attest.cli.traffic;
 
+import dev.attest.control.ControlView;
+
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
@@ -106,14 +108,16 @@ public final class CheckCommand implements Callable<Integer> {
         try (Admin admin = connection.connectAdmin()) {
             Topics topics = Topics.createInternal(connection.createConfig().getApplicationId());
             Set<String> names = ClusterAdmin.getResult(admin.listTopics().names());
-            if (names.contains(topics.getChangelog())) {
-                settings.setTaskCount(ClusterAdmin.getPartitionCount(admin, topics.getChangelog()));
-            }
-            InputFormats formats = job.inputFormats != null
-                    ? InputFormats.parseList(job.inputFormats)
-                    : names.contains(topics.getControl().topic()) ? readAgreedFormats(topics) : InputFormats.PLAIN;
-            settings.setFormatStartTimes(formats.startTimes().entrySet().stream()
-                    .collect(Collectors.toMap(entry -> entry.getKey().getLabel(), Map.Entry::getValue)));
+            InputFormats formats = InputFormats.PLAIN;
+if (names.contains(topics.getChangelog())) {
+  int taskCount = ClusterAdmin.getPartitionCount(admin, topics.getChangelog());
+  settings.setTaskCount(taskCount);
+  if (names.contains(topics.getControl().topic())) {
+    formats = applyControlTopic(topics, taskCount, settings);
+  }
+}
+if (job.inputFormats != null) { formats = InputFormats.parseList(job.inputFormats); }
+settings.setFormatStartTimes(formats.startTimes().entrySet().stream().collect(Collectors.toMap(entry -> entry.getKey().getLabel(), Map.Entry::getValue)));
         }
         try (Checker checker = Checker.start(settings)) {
             CheckReport report =
@@ -130,15 +134,16 @@ public final class CheckCommand implements Callable<Integer> {
         }
     }
 
-    private InputFormats readAgreedFormats(Topics topics) {
+    /** Gives {@code settings} the start position and the erasures of the application, and returns its formats. */
+private InputFormats applyControlTopic(Topics topics, int taskCount, CheckSettings settings) {
         BlockingScheduling scheduling = new BlockingScheduling();
         try (Log log = KafkaLog.connect(connection.createConfig(), topics.applicationId())) {
-            Agreement agreement = ControlReader.readToEnd(log, topics.getControl(), scheduling)
-                    .getAgreement();
-            return agreement == null || !agreement.getDefinition().isInput(job.inputTopic)
-                    ? InputFormats.PLAIN
-                    : InputFormats.fromSettings(
-                            agreement.getDefinition().settings().byName());
+            ControlView control = ControlReader.readToEnd(log, topics.getControl(), scheduling);
+Agreement agreement = control.getAgreement();
+if (agreement == null || !agreement.getDefinition().isInput(job.inputTopic)) { return InputFormats.PLAIN; }
+var generations = new RecordedGenerations(control, topics.applicationId(), job.inputTopic, taskCount);
+settings.setGenerations(generations).setFirstOffsets(generations.getStartOffsets());
+return InputFormats.fromSettings(agreement.getDefinition().settings().byName());
         }
     }
 

@@ -1,5 +1,11 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.control.ControlWriter;
+import dev.attest.control.ControlRecord;
+
+import java.util.TreeMap;
+import java.util.UUID;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -184,7 +190,24 @@ class ErasureTest {
         assertThat(run.readValues(PaymentSender.OUTPUT, 1).get(1)).contains("\"total_minor\":200,");
     }
 
-    private void importTotal(int partition, String merchant) {
+    /** As after a restore from a mirror, the tombstone's offset says nothing. */
+@Test
+void tombstoneOfAnotherTopicIdAppliesAtItsStreamTime() {
+  createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
+  startWorkers();
+  run.getFleet().crashAll(false);
+  sender.sendRounds(20, 0, 0);
+  String merchant = getMerchant(0, 0);
+  Erasure tombstone = new Erasure(new UUID(1, 1), Erasure.hashSubject(Workload.APPLICATION_ID, merchant.getBytes(UTF_8)),
+      new TreeMap<>(Map.of(PaymentSender.INPUT, new Erasure.Position(new UUID(2, 2), 3))), sender.getPayments(0).get(19).timestampMs());
+  sender.sendRounds(20, 0, 0);
+  var unused = new ControlWriter(run.cluster.connect(), run.environment.getTopics().getControl()).append(new ControlRecord.CommittedErasure(0, tombstone));
+  sender.waitForResults();
+
+  assertThat(run.readValues(PaymentSender.OUTPUT, 0)).isEqualTo(TotalsOracle.computeResults(0, sender.getPayments(0), PaymentSender.WINDOW, 0, Map.of(20L, Set.of(merchant))));
+}
+
+private void importTotal(int partition, String merchant) {
         ImportBatch batch = new ImportBatch();
         batch.addTotal(merchant.getBytes(UTF_8), "EUR".getBytes(UTF_8), new Total(5_000, 7));
         run.cluster.append(new ProducerRecord<>(

@@ -22,7 +22,8 @@ public final class CheckSettings {
     Function<String, @Nullable OpeningTotal> openingTotals = merchantId -> null;
     Map<Integer, Long> firstOffsets = Map.of();
     Map<String, Instant> formatStartTimes = Map.of();
-    int readerCount = 1;
+    TotalGenerations generations = TotalGenerations.NONE;
+int readerCount = 1;
     int taskCount;
     String partitioner = PartitioningModel.LEARNED;
 
@@ -58,7 +59,9 @@ public final class CheckSettings {
         return this;
     }
 
-    /** Selects tasks by their numbers. */
+    public CheckSettings setGenerations(TotalGenerations generations) { this.generations = generations; return this; }
+
+/** Selects tasks by their numbers. */
     public CheckSettings setPartitionFilter(IntPredicate partitionFilter) {
         this.partitionFilter = partitionFilter;
         return this;

@@ -34,7 +34,8 @@ public final class PaymentModel {
     private long[] totals = new long[16];
 
     private Map<String, Instant> formatStartTimes = Map.of();
-    private int totalsLength = 2;
+    private TotalGenerations generations = TotalGenerations.NONE;
+private int totalsLength = 2;
     private long streamTimeMs;
 
     /**
@@ -82,7 +83,9 @@ public final class PaymentModel {
         return this;
     }
 
-    private @Nullable Payment parseFormatted(Input input) {
+    public PaymentModel setGenerations(TotalGenerations value) { generations = value; return this; }
+
+private @Nullable Payment parseFormatted(Input input) {
         Set<String> formats = new HashSet<>(formatStartTimes.keySet());
         formats.removeIf(format -> Instant.ofEpochMilli(streamTimeMs).isBefore(formatStartTimes.get(format)));
         return formats.isEmpty() ? null : Payment.parse(input.key(), input.value(), formats);
@@ -94,7 +97,9 @@ public final class PaymentModel {
     }
 
     Result apply(Input input, long nowMs) {
-        boolean isTimestampValid = input.timestamp() >= 0 && input.timestamp() <= nowMs + MAX_CLOCK_LEAD_MS;
+        int generation = generations.getGeneration(input.partition(), input.offset(), input.key());
+if (generation == TotalGenerations.UNREAD) { return Result.createRejection(input.partition(), input.offset()); }
+boolean isTimestampValid = input.timestamp() >= 0 && input.timestamp() <= nowMs + MAX_CLOCK_LEAD_MS;
         if (isTimestampValid) {
             streamTimeMs = Math.max(streamTimeMs, input.timestamp());
         }
@@ -103,8 +108,8 @@ public final class PaymentModel {
         if (payment == null || merchant == null) {
             return Result.createRejection(input.partition(), input.offset());
         }
-        int totalIndex = (int) totalIndexes.select(payment.merchantId(), payment.currency());
-        totalIndex = totalIndex == 0 ? loadOpeningTotal(payment) : totalIndex;
+        int totalIndex = (int) totalIndexes.select(payment.merchantId(), generation == 0 ? payment.currency() : payment.currency() + generation);
+        totalIndex = totalIndex == 0 && generation == 0 ? loadOpeningTotal(payment) : totalIndex;
         boolean hasTotal = totalIndex != 0;
         if (!hasTotal && partitioning.isMisrouted(merchant)) {
             return partitioning.isLearned()

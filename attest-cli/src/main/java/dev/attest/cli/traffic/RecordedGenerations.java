@@ -1,0 +1,63 @@
+package dev.attest.cli.traffic;
+
+import dev.attest.control.ControlView;
+import dev.attest.harness.check.TotalGenerations;
+import dev.attest.control.ControlRecord;
+import dev.attest.log.OffsetRange;
+
+import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collection;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import dev.attest.log.InputNames;
+import dev.attest.program.Erasure;
+
+/** The start position and the erasures of one input, as the control topic has them when a check begins. */
+final class RecordedGenerations implements TotalGenerations {
+    private static final int LOOKBACK = -1;
+
+    private final String applicationId;
+    private final String topic;
+    private final int taskCount;
+    private final List<OffsetRange> lookbacks;
+    private final Map<Integer, Map<String, List<Erasure>>> tombstonesByTask = new HashMap<>();
+
+    RecordedGenerations(ControlView control, String applicationId, String topic, int taskCount) {
+        this.applicationId = applicationId;
+        this.topic = topic;
+        this.taskCount = taskCount;
+        ControlRecord.InputStart start = control.getInputStarts().findAgreedStart(topic);
+        lookbacks = start == null ? List.of() : start.partitions();
+        for (int task = 0; task < taskCount; task++) {
+            Collection<Erasure> tombstones = control.getErasures().getTombstones(task).values();
+            if (!tombstones.isEmpty()) {
+                tombstonesByTask.put(task, tombstones.stream().collect(Collectors.groupingBy(Erasure::subjectHash)));
+            }
+        }
+    }
+
+    /** Returns, by partition, the offset of the first record with a result. */
+    Map<Integer, Long> getStartOffsets() {
+        return IntStream.range(0, lookbacks.size()).boxed().collect(Collectors.toMap(partition -> partition, partition -> lookbacks.get(partition).end()));
+    }
+
+    @Override
+    public int getGeneration(int partition, long offset, byte @Nullable [] merchant) {
+        if (partition < lookbacks.size() && offset < lookbacks.get(partition).end()) {
+            return offset < lookbacks.get(partition).start() ? UNREAD : LOOKBACK;
+        }
+        Map<String, List<Erasure>> tombstones = tombstonesByTask.get(partition % taskCount);
+        if (tombstones == null || merchant == null) {
+            return 0;
+        }
+        String name = InputNames.formatName(new TopicPartition(topic, partition), partition % taskCount);
+        return (int) tombstones.getOrDefault(Erasure.hashSubject(applicationId, merchant), List.of()).stream()
+                .map(tombstone -> tombstone.positions().get(name))
+                .filter(position -> position == null || position.offset() <= offset)
+                .count();
+    }
+}
