@@ -37,8 +37,8 @@ final class ErasureRunner implements ErasureQueue {
     private @Nullable ErasureScan scan;
     private boolean needsTombstoneStore;
 
-/** The timestamp of the last record that {@link #admitInput} has judged. */
-private long nextTimeMs = Long.MIN_VALUE;
+    /** The timestamp of the last record that {@link #admitInput} has judged. */
+    private long nextTimeMs = Long.MIN_VALUE;
 
     ErasureRunner(
             Application application,
@@ -114,9 +114,11 @@ private long nextTimeMs = Long.MIN_VALUE;
     private boolean isDue(Pending next) {
         return next.hasPositions()
                 ? inputs.stream().allMatch(input -> hasReached(input, next.erasure))
-                : nextTimeMs > next.erasure.streamTimeMs() || next.endOffsets.entrySet().stream()
-                        .allMatch(end -> end.getValue().poll()
-                                && end.getKey().hasReached(end.getValue().getResult()));
+                : nextTimeMs > next.erasure.streamTimeMs()
+                        || next.endOffsets.entrySet().stream()
+                                .allMatch(end -> end.getValue().poll()
+                                        && end.getKey()
+                                                .hasReached(end.getValue().getResult()));
     }
 
     /** An input that has lost its tail ends below the position. */
@@ -133,11 +135,17 @@ private long nextTimeMs = Long.MIN_VALUE;
     /** Returns {@code selected} unless its first record follows a pending tombstone. Otherwise returns an input whose first record does not, or null. */
     @Nullable
     InputRunner<?, ?> admitInput(InputRunner<?, ?> selected) {
-        if (selected.getMode() == InputMode.PRIORITY) { return selected; }
-if (precedesTombstones(selected)) {
-  nextTimeMs = selected.getMode() == InputMode.UNTIMED ? Long.MIN_VALUE : selected.getChecks().getMergeTimeMs();
-  return pending.stream().anyMatch(next -> !next.hasPositions() && nextTimeMs > next.erasure.streamTimeMs()) ? null : selected;
-}
+        if (selected.getMode() == InputMode.PRIORITY) {
+            return selected;
+        }
+        if (precedesTombstones(selected)) {
+            nextTimeMs = selected.getMode() == InputMode.UNTIMED
+                    ? Long.MIN_VALUE
+                    : selected.getChecks().getMergeTimeMs();
+            return pending.stream().anyMatch(next -> !next.hasPositions() && nextTimeMs > next.erasure.streamTimeMs())
+                    ? null
+                    : selected;
+        }
         for (InputRunner<?, ?> other : inputs) {
             if (other.getMode() != InputMode.PRIORITY && other.getQueue().fill() && precedesTombstones(other)) {
                 return other;
@@ -163,8 +171,13 @@ if (precedesTombstones(selected)) {
             needsTombstoneStore = true;
             return;
         }
-        Erasure tombstone =
-                next.hasPositions() ? erasure : new Erasure(erasure.id(), erasure.subjectHash(), getPositions(), scope.getTime().getStreamTimeMs());
+        Erasure tombstone = next.hasPositions()
+                ? erasure
+                : new Erasure(
+                        erasure.id(),
+                        erasure.subjectHash(),
+                        getPositions(),
+                        scope.getTime().getStreamTimeMs());
         matches.forEach(match -> runTransaction(() -> match.store().delete(match.key())));
         runTransaction(() -> tombstones.addTombstone(tombstone));
         outcomes.add(new Outcome(erasure.id(), next.hasPositions() ? Optional.empty() : Optional.of(tombstone)));

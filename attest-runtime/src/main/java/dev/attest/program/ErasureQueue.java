@@ -15,7 +15,7 @@ public interface ErasureQueue {
 
     /**
      * Schedules {@code erasure}, unless the state has its tombstone. A tombstone is applied at its positions. A request is applied
- * once the task has processed all input that precedes this call. So is a tombstone of other topic IDs, unless a record follows its stream time earlier.
+     * once the task has processed all input that precedes this call. So is a tombstone of other topic IDs, unless a record follows its stream time earlier.
      */
     void addErasure(Erasure erasure);
 

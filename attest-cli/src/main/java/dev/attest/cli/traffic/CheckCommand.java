@@ -1,13 +1,12 @@
 package dev.attest.cli.traffic;
 
-import dev.attest.control.ControlView;
-
 import dev.attest.cli.ConnectionOptions;
 import dev.attest.cli.JobOptions;
 import dev.attest.cli.Main;
 import dev.attest.config.KafkaScope;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlReader;
+import dev.attest.control.ControlView;
 import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.check.CheckSettings;
 import dev.attest.harness.check.Checker;
@@ -109,15 +108,18 @@ public final class CheckCommand implements Callable<Integer> {
             Topics topics = Topics.createInternal(connection.createConfig().getApplicationId());
             Set<String> names = ClusterAdmin.getResult(admin.listTopics().names());
             InputFormats formats = InputFormats.PLAIN;
-if (names.contains(topics.getChangelog())) {
-  int taskCount = ClusterAdmin.getPartitionCount(admin, topics.getChangelog());
-  settings.setTaskCount(taskCount);
-  if (names.contains(topics.getControl().topic())) {
-    formats = applyControlTopic(topics, taskCount, settings);
-  }
-}
-if (job.inputFormats != null) { formats = InputFormats.parseList(job.inputFormats); }
-settings.setFormatStartTimes(formats.startTimes().entrySet().stream().collect(Collectors.toMap(entry -> entry.getKey().getLabel(), Map.Entry::getValue)));
+            if (names.contains(topics.getChangelog())) {
+                int taskCount = ClusterAdmin.getPartitionCount(admin, topics.getChangelog());
+                settings.setTaskCount(taskCount);
+                if (names.contains(topics.getControl().topic())) {
+                    formats = applyControlTopic(topics, taskCount, settings);
+                }
+            }
+            if (job.inputFormats != null) {
+                formats = InputFormats.parseList(job.inputFormats);
+            }
+            settings.setFormatStartTimes(formats.startTimes().entrySet().stream()
+                    .collect(Collectors.toMap(entry -> entry.getKey().getLabel(), Map.Entry::getValue)));
         }
         try (Checker checker = Checker.start(settings)) {
             CheckReport report =
@@ -135,15 +137,18 @@ settings.setFormatStartTimes(formats.startTimes().entrySet().stream().collect(Co
     }
 
     /** Gives {@code settings} the start position and the erasures of the application, and returns its formats. */
-private InputFormats applyControlTopic(Topics topics, int taskCount, CheckSettings settings) {
+    private InputFormats applyControlTopic(Topics topics, int taskCount, CheckSettings settings) {
         BlockingScheduling scheduling = new BlockingScheduling();
         try (Log log = KafkaLog.connect(connection.createConfig(), topics.applicationId())) {
             ControlView control = ControlReader.readToEnd(log, topics.getControl(), scheduling);
-Agreement agreement = control.getAgreement();
-if (agreement == null || !agreement.getDefinition().isInput(job.inputTopic)) { return InputFormats.PLAIN; }
-var generations = new RecordedGenerations(control, topics.applicationId(), job.inputTopic, taskCount);
-settings.setGenerations(generations).setFirstOffsets(generations.getStartOffsets());
-return InputFormats.fromSettings(agreement.getDefinition().settings().byName());
+            Agreement agreement = control.getAgreement();
+            if (agreement == null || !agreement.getDefinition().isInput(job.inputTopic)) {
+                return InputFormats.PLAIN;
+            }
+            var generations = new RecordedGenerations(control, topics.applicationId(), job.inputTopic, taskCount);
+            settings.setGenerations(generations).setFirstOffsets(generations.getStartOffsets());
+            return InputFormats.fromSettings(
+                    agreement.getDefinition().settings().byName());
         }
     }
 

@@ -1,20 +1,19 @@
 package dev.attest.cli.traffic;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.harness.check.TotalGenerations;
-import dev.attest.control.ControlRecord;
+import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
-
+import dev.attest.program.Erasure;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.Collection;
-import java.util.stream.IntStream;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import dev.attest.log.InputNames;
-import dev.attest.program.Erasure;
 
 /** The start position and the erasures of one input, as the control topic has them when a check begins. */
 final class RecordedGenerations implements TotalGenerations {
@@ -33,7 +32,8 @@ final class RecordedGenerations implements TotalGenerations {
         ControlRecord.InputStart start = control.getInputStarts().findAgreedStart(topic);
         lookbacks = start == null ? List.of() : start.partitions();
         for (int task = 0; task < taskCount; task++) {
-            Collection<Erasure> tombstones = control.getErasures().getTombstones(task).values();
+            Collection<Erasure> tombstones =
+                    control.getErasures().getTombstones(task).values();
             if (!tombstones.isEmpty()) {
                 tombstonesByTask.put(task, tombstones.stream().collect(Collectors.groupingBy(Erasure::subjectHash)));
             }
@@ -42,7 +42,11 @@ final class RecordedGenerations implements TotalGenerations {
 
     /** Returns, by partition, the offset of the first record with a result. */
     Map<Integer, Long> getStartOffsets() {
-        return IntStream.range(0, lookbacks.size()).boxed().collect(Collectors.toMap(partition -> partition, partition -> lookbacks.get(partition).end()));
+        return IntStream.range(0, lookbacks.size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        partition -> partition,
+                        partition -> lookbacks.get(partition).end()));
     }
 
     @Override

@@ -81,7 +81,13 @@ class PaymentsLifecycleIT {
                         .isEqualTo(expected);
             }
             job.requireNoWipe();
-assertThat(job.runCommand("check", "--input=" + job.getInputTopic(), "--output=" + job.getOutputTopic(), "--window=1h").requireExitCode(0)).contains("8,000");
+            assertThat(job.runCommand(
+                                    "check",
+                                    "--input=" + job.getInputTopic(),
+                                    "--output=" + job.getOutputTopic(),
+                                    "--window=1h")
+                            .requireExitCode(0))
+                    .contains("8,000");
         }
     }
 

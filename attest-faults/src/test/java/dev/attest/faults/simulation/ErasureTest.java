@@ -1,11 +1,5 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.control.ControlWriter;
-import dev.attest.control.ControlRecord;
-
-import java.util.TreeMap;
-import java.util.UUID;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +17,8 @@ import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.backup.ErasureSteps;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.TotalsOracle.Payment;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
@@ -43,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -191,23 +189,30 @@ class ErasureTest {
     }
 
     /** As after a restore from a mirror, the tombstone's offset says nothing. */
-@Test
-void tombstoneOfAnotherTopicIdAppliesAtItsStreamTime() {
-  createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
-  startWorkers();
-  run.getFleet().crashAll(false);
-  sender.sendRounds(20, 0, 0);
-  String merchant = getMerchant(0, 0);
-  Erasure tombstone = new Erasure(new UUID(1, 1), Erasure.hashSubject(Workload.APPLICATION_ID, merchant.getBytes(UTF_8)),
-      new TreeMap<>(Map.of(PaymentSender.INPUT, new Erasure.Position(new UUID(2, 2), 3))), sender.getPayments(0).get(19).timestampMs());
-  sender.sendRounds(20, 0, 0);
-  var unused = new ControlWriter(run.cluster.connect(), run.environment.getTopics().getControl()).append(new ControlRecord.CommittedErasure(0, tombstone));
-  sender.waitForResults();
+    @Test
+    void tombstoneOfAnotherTopicIdAppliesAtItsStreamTime() {
+        createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
+        startWorkers();
+        run.getFleet().crashAll(false);
+        sender.sendRounds(20, 0, 0);
+        String merchant = getMerchant(0, 0);
+        Erasure tombstone = new Erasure(
+                new UUID(1, 1),
+                Erasure.hashSubject(Workload.APPLICATION_ID, merchant.getBytes(UTF_8)),
+                new TreeMap<>(Map.of(PaymentSender.INPUT, new Erasure.Position(new UUID(2, 2), 3))),
+                sender.getPayments(0).get(19).timestampMs());
+        sender.sendRounds(20, 0, 0);
+        var unused = new ControlWriter(
+                        run.cluster.connect(), run.environment.getTopics().getControl())
+                .append(new ControlRecord.CommittedErasure(0, tombstone));
+        sender.waitForResults();
 
-  assertThat(run.readValues(PaymentSender.OUTPUT, 0)).isEqualTo(TotalsOracle.computeResults(0, sender.getPayments(0), PaymentSender.WINDOW, 0, Map.of(20L, Set.of(merchant))));
-}
+        assertThat(run.readValues(PaymentSender.OUTPUT, 0))
+                .isEqualTo(TotalsOracle.computeResults(
+                        0, sender.getPayments(0), PaymentSender.WINDOW, 0, Map.of(20L, Set.of(merchant))));
+    }
 
-private void importTotal(int partition, String merchant) {
+    private void importTotal(int partition, String merchant) {
         ImportBatch batch = new ImportBatch();
         batch.addTotal(merchant.getBytes(UTF_8), "EUR".getBytes(UTF_8), new Total(5_000, 7));
         run.cluster.append(new ProducerRecord<>(

@@ -23,7 +23,7 @@ public final class CheckSettings {
     Map<Integer, Long> firstOffsets = Map.of();
     Map<String, Instant> formatStartTimes = Map.of();
     TotalGenerations generations = TotalGenerations.NONE;
-int readerCount = 1;
+    int readerCount = 1;
     int taskCount;
     String partitioner = PartitioningModel.LEARNED;
 
@@ -59,9 +59,12 @@ int readerCount = 1;
         return this;
     }
 
-    public CheckSettings setGenerations(TotalGenerations generations) { this.generations = generations; return this; }
+    public CheckSettings setGenerations(TotalGenerations generations) {
+        this.generations = generations;
+        return this;
+    }
 
-/** Selects tasks by their numbers. */
+    /** Selects tasks by their numbers. */
     public CheckSettings setPartitionFilter(IntPredicate partitionFilter) {
         this.partitionFilter = partitionFilter;
         return this;

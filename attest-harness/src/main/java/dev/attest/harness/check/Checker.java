@@ -206,7 +206,8 @@ public final class Checker implements AutoCloseable {
                             new PartitioningModel(settings.partitioner, index, taskCount),
                             settings.isPreloaded,
                             settings.openingTotals)
-                    .setFormatStartTimes(settings.formatStartTimes).setGenerations(settings.generations);
+                    .setFormatStartTimes(settings.formatStartTimes)
+                    .setGenerations(settings.generations);
             tasks.put(index, new TaskChecker(index, taskCount, model, merchants, settings.firstOffsets));
         });
         if (tasks.isEmpty()) {

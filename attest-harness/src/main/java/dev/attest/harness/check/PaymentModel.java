@@ -35,7 +35,7 @@ public final class PaymentModel {
 
     private Map<String, Instant> formatStartTimes = Map.of();
     private TotalGenerations generations = TotalGenerations.NONE;
-private int totalsLength = 2;
+    private int totalsLength = 2;
     private long streamTimeMs;
 
     /**
@@ -83,9 +83,12 @@ private int totalsLength = 2;
         return this;
     }
 
-    public PaymentModel setGenerations(TotalGenerations value) { generations = value; return this; }
+    public PaymentModel setGenerations(TotalGenerations value) {
+        generations = value;
+        return this;
+    }
 
-private @Nullable Payment parseFormatted(Input input) {
+    private @Nullable Payment parseFormatted(Input input) {
         Set<String> formats = new HashSet<>(formatStartTimes.keySet());
         formats.removeIf(format -> Instant.ofEpochMilli(streamTimeMs).isBefore(formatStartTimes.get(format)));
         return formats.isEmpty() ? null : Payment.parse(input.key(), input.value(), formats);
@@ -98,8 +101,10 @@ private @Nullable Payment parseFormatted(Input input) {
 
     Result apply(Input input, long nowMs) {
         int generation = generations.getGeneration(input.partition(), input.offset(), input.key());
-if (generation == TotalGenerations.UNREAD) { return Result.createRejection(input.partition(), input.offset()); }
-boolean isTimestampValid = input.timestamp() >= 0 && input.timestamp() <= nowMs + MAX_CLOCK_LEAD_MS;
+        if (generation == TotalGenerations.UNREAD) {
+            return Result.createRejection(input.partition(), input.offset());
+        }
+        boolean isTimestampValid = input.timestamp() >= 0 && input.timestamp() <= nowMs + MAX_CLOCK_LEAD_MS;
         if (isTimestampValid) {
             streamTimeMs = Math.max(streamTimeMs, input.timestamp());
         }
@@ -108,7 +113,8 @@ boolean isTimestampValid = input.timestamp() >= 0 && input.timestamp() <= nowMs 
         if (payment == null || merchant == null) {
             return Result.createRejection(input.partition(), input.offset());
         }
-        int totalIndex = (int) totalIndexes.select(payment.merchantId(), generation == 0 ? payment.currency() : payment.currency() + generation);
+        int totalIndex = (int) totalIndexes.select(
+                payment.merchantId(), generation == 0 ? payment.currency() : payment.currency() + generation);
         totalIndex = totalIndex == 0 && generation == 0 ? loadOpeningTotal(payment) : totalIndex;
         boolean hasTotal = totalIndex != 0;
         if (!hasTotal && partitioning.isMisrouted(merchant)) {
