@@ -142,7 +142,7 @@ public record Definition(
         if (partitioner != previous.partitioner) {
             changes.add("changes the partitioner from " + previous.partitioner + " to " + partitioner);
         }
-        settings.describeChanges(previous.settings).forEach(changes::add);
+        changes.addAll(settings.describeChanges(previous.settings).toList());
         if (!retirements.equals(previous.retirements)) {
             changes.add("declares other drops or migrations");
         }
