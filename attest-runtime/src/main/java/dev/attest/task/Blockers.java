@@ -48,10 +48,12 @@ final class Blockers {
         }
         if (phase instanceof Phase.Running running) {
             Stall blocker = running.task().findBlocker();
-            // A busy task nearly always waits for a commit, which would hide the stall of its readers.
+            // A busy task nearly always waits for a commit, which would hide the stall of its readers. A cut-over is
+            // one of those.
             Stall blockedOutput = running.task().getAudit().getBlockedOutput();
             if (blockedOutput != null
                     && (blocker == null
+                            || blocker.cause() == Cause.HANDOVER
                             || (COMMIT.equals(blocker)
                                     && host.getCommitCycle().getStalledSinceMs() > host.getNowMs() - RECENT_MS))) {
                 return blockedOutput;

@@ -10,10 +10,12 @@ import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
+import dev.attest.runtime.Stall;
 import dev.attest.store.InputPosition;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +43,21 @@ class HandoverRecoveryTest extends RecoveryTestBase {
         runAction(RecoveryTestBase::resumeTask);
 
         assertThat(countResultsOfOneMoreInput()).isOne();
+    }
+
+    @Test
+    void blockedOutputIsReportedWhileTheTaskWaitsForItsHandover() {
+        commitHeldInput();
+        environment.cluster().setTransactionTimeoutMs(900_000);
+        environment
+                .cluster()
+                .beginTransaction()
+                .append(new ProducerRecord<>(environment.getTopics().outputs().get(0), 0, null, new byte[1]));
+        machine.setEnabled(true);
+
+        runFor(100_000);
+
+        assertThat(fleet.listCopies(0).get(0).stall().cause()).isEqualTo(Stall.Cause.OPEN_OUTPUT_TRANSACTION);
     }
 
     @Test
