@@ -10,6 +10,7 @@ import dev.attest.store.CommitHeader;
 import dev.attest.store.SnapshotCatalog;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
@@ -124,7 +125,19 @@ public final class Resume {
         }
     }
 
+    /** {@code attest restore} offers the same plan for a task that has no snapshot. */
+    private static void requireNoSnapshotStore(DamagedLog log, int partition, ResultPolicy policy) {
+        Set<String> stores = log.getControl().getSnapshotStores();
+        if (!stores.isEmpty() && !policy.mayRepeat() && !log.isRestore()) {
+            throw new RefusalException("task " + partition + " would start without state, but the application has a"
+                    + " snapshot store. Reseed the task from a disk, or run 'attest restore --from "
+                    + String.join("' or 'attest restore --from ", stores)
+                    + "'. If the snapshots are lost too, pass --repeat-results");
+        }
+    }
+
     static void addLossOfState(DamagedLog log, int partition, ResultPolicy policy) {
+        requireNoSnapshotStore(log, partition, policy);
         log.addLoss(
                 Loss.Kind.REPEATED_RESULTS,
                 partition,

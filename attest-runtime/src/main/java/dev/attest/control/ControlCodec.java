@@ -81,6 +81,7 @@ public final class ControlCodec {
     private static final int ERASURE_REQUEST = 67;
     private static final int ERASURE_REPORT = 68;
     private static final int COMMITTED_ERASURE = 69;
+    private static final int SNAPSHOT_STORE = 70;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -164,6 +165,8 @@ public final class ControlCodec {
             key = "input-start/" + start.nonce();
         } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
             key = "replaced-changelog/" + changelog.topicId();
+        } else if (record instanceof ControlRecord.SnapshotStore store) {
+            key = "snapshot-store/" + store.uri();
         } else if (record instanceof CommitSupplement supplement) {
             key = "supplement/" + supplement.partition();
         } else if (record instanceof TaskProducers producers) {
@@ -244,6 +247,8 @@ public final class ControlCodec {
             writer.writeLong(LEVEL_HOLD);
         } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
             writer.writeLong(REPLACED_CHANGELOG).writeUuid(changelog.topicId());
+        } else if (record instanceof ControlRecord.SnapshotStore store) {
+            writer.writeLong(SNAPSHOT_STORE).writeString(store.uri());
         } else if (record instanceof ControlRecord.ErasureRequest request) {
             writer.writeLong(ERASURE_REQUEST).writeBytes(ERASURE_REQUEST_CODEC.encode(request));
         } else if (record instanceof ControlRecord.ErasureReport report) {
@@ -375,6 +380,7 @@ public final class ControlCodec {
                 && type != CONFIRMED_POSITION
                 && type != SNAPSHOT_REQUEST
                 && type != REPLACED_CHANGELOG
+                && type != SNAPSHOT_STORE
                 && (type < INPUT_START || type > COMMITTED_ERASURE)
                 && type != COMMIT_SUPPLEMENT
                 && type != TASK_PRODUCERS
@@ -414,6 +420,7 @@ public final class ControlCodec {
             case LEVEL -> new Level(FeatureLevel.fromNumber(reader.readCount()));
             case LEVEL_HOLD -> new LevelHold();
             case REPLACED_CHANGELOG -> new ControlRecord.ReplacedChangelog(reader.readUuid());
+            case SNAPSHOT_STORE -> new ControlRecord.SnapshotStore(reader.readString());
             case INPUT_START -> INPUT_START_CODEC.decode(reader.readBytes());
             case ERASURE_REQUEST -> ERASURE_REQUEST_CODEC.decode(reader.readBytes());
             case ERASURE_REPORT -> ERASURE_REPORT_CODEC.decode(reader.readBytes());

@@ -289,6 +289,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public Set<String> getSnapshotStores() {
+        return visible.getSnapshotStores();
+    }
+
+    @Override
     public InputStarts getInputStarts() {
         return visible.getInputStarts();
     }

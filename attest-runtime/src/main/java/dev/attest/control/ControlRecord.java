@@ -246,6 +246,9 @@ public sealed interface ControlRecord {
     /** States that a restore has replaced the changelog with {@code topicId}. A copy of it is set aside once its task has no halt. */
     record ReplacedChangelog(UUID topicId) implements ControlRecord {}
 
+    /** States that a worker keeps snapshots at {@code uri}. It has no tombstone. */
+    record SnapshotStore(String uri) implements ControlRecord {}
+
     /**
      * Proposes the start of an input. The last one before the {@link Proposal} that adds the input counts. It has no tombstone.
      *

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -47,6 +48,7 @@ public final class ControlState implements ControlView {
     private final Map<Integer, ControlRecord.TaskProducers> taskProducers = new ConcurrentHashMap<>();
     private final Map<Integer, ControlRecord.ConfirmedPosition> confirmedPositions = new ConcurrentHashMap<>();
     private final Set<UUID> replacedChangelogs = ConcurrentHashMap.newKeySet();
+    private final Set<String> snapshotStores = new ConcurrentSkipListSet<>();
     private final Roster roster = new Roster();
     private final Erasures erasures = new Erasures();
     private final InputStarts inputStarts = new InputStarts();
@@ -214,6 +216,8 @@ public final class ControlState implements ControlView {
             isLevelHeld = isLive;
         } else if (record instanceof ControlRecord.ReplacedChangelog changelog) {
             replacedChangelogs.add(changelog.topicId());
+        } else if (record instanceof ControlRecord.SnapshotStore store) {
+            snapshotStores.add(store.uri());
         } else if (record instanceof ControlRecord.SnapshotRequest request) {
             snapshotRequest = isLive ? request : null;
         } else if (record instanceof ControlRecord.CommitSupplement supplement) {
@@ -312,6 +316,11 @@ public final class ControlState implements ControlView {
     @Override
     public Set<UUID> getReplacedChangelogs() {
         return Collections.unmodifiableSet(replacedChangelogs);
+    }
+
+    @Override
+    public Set<String> getSnapshotStores() {
+        return Collections.unmodifiableSet(snapshotStores);
     }
 
     @Override

@@ -84,6 +84,11 @@ public interface ControlView {
         return null;
     }
 
+    /** Returns the URIs of the {@link ControlRecord.SnapshotStore} records. */
+    default Set<String> getSnapshotStores() {
+        return Set.of();
+    }
+
     /** Returns the topic IDs of the {@link ControlRecord.ReplacedChangelog} records. */
     default Set<UUID> getReplacedChangelogs() {
         return Set.of();

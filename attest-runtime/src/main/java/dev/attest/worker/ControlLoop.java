@@ -78,6 +78,7 @@ final class ControlLoop extends Loop {
     private final LostControlTail lostTail;
     private final RestoreWatch restoreWatch;
     private final TakeoverWatch takeoverWatch;
+    private final SnapshotStoreNotice storeNotice;
     private final StageRemovalCheck stageRemoval;
     private final StageDrain drain;
     private volatile boolean isStopRequested;
@@ -166,6 +167,7 @@ final class ControlLoop extends Loop {
         lostTail = new LostControlTail(control, context, nonces);
         restoreWatch = new RestoreWatch(environment.snapshots(), settings.applicationId());
         takeoverWatch = new TakeoverWatch(environment.snapshots(), settings.applicationId());
+        storeNotice = new SnapshotStoreNotice(context);
         queries = new QueryRouter(context, tasks, this);
         erasures = new ErasureCalls(context, this, nonces);
         dispatcher = new TaskDispatcher(context, taskLoops, this::wake);
@@ -287,6 +289,9 @@ final class ControlLoop extends Loop {
         }
         pollRestoreSignal();
         pollTakeover();
+        if (hasJoined && !isLeaving && context.monitor().getFault() == null) {
+            storeNotice.publishStore(getNowMs());
+        }
         tasksAwaitingAgreementCount = countTasksAwaitingAgreement();
         queries.poll();
         if (isLeaving) {

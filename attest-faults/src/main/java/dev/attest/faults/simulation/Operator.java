@@ -54,7 +54,23 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
                     StateDisk.createEmpty(0),
                     recovery -> recovery.restoreTasks(environment.bucket().createSource(), StateDisk.DIRECTORY));
         } else {
+            resumeTasks();
+        }
+    }
+
+    /** Has no snapshot that this workload or cluster can use, so follows the advice to restore with an empty list. */
+    private void resumeTasks() {
+        try {
             runCommand("resume", StateDisk.createEmpty(0), Recovery::resumeTasks);
+        } catch (RefusalException e) {
+            if (!String.valueOf(e.getMessage()).contains("attest restore --from")) {
+                throw e;
+            }
+            runCommand(
+                    "restore",
+                    StateDisk.createEmpty(0),
+                    recovery ->
+                            recovery.restoreTasks(environment.bucket().createSource(List.of()), StateDisk.DIRECTORY));
         }
     }
 

@@ -22,6 +22,7 @@ import dev.attest.payments.Total;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
+import dev.attest.plan.RefusalException;
 import dev.attest.recovery.Recovery;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.snapshot.StoredTask;
@@ -165,6 +166,15 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
                 Set.of(acceptedHashes), recovery -> recovery.restoreTasks(bucket.createSource(), StateDisk.DIRECTORY));
     }
 
+    /** A command that finds the commit of an interrupted one verifies the snapshot itself. */
+    private void restoreTasksWithoutCrash() {
+        assertThat(new RecoverProcess(environment, fleet, history, StateDisk.createEmpty(7))
+                        .runCommand(
+                                Set.of(),
+                                recovery -> recovery.restoreTasks(bucket.createSource(), StateDisk.DIRECTORY)))
+                .isTrue();
+    }
+
     private void loseBothTopics() {
         stopWorkers();
         recreateTopic(environment.getTopics().getChangelog());
@@ -268,6 +278,24 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
         restoreTasks();
 
         assertExactResults();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoverOffersNoStartWithoutState(boolean losesControl) {
+        runUntilResultsFollowTheLastSnapshot();
+        stopWorkers();
+        recreateTopic(environment.getTopics().getChangelog());
+        if (losesControl) {
+            recreateTopic(environment.getTopics().getControl().topic());
+        } else {
+            runCommand(Set.of(), Recovery::pinTopics);
+        }
+        loseDisks();
+        startWorkersAgain();
+        assertThatThrownBy(() -> runCommand(Set.of(), Recovery::resumeTasks))
+                .isInstanceOf(RefusalException.class)
+                .hasMessageContaining("attest restore --from s3://bucket/");
     }
 
     @Test
@@ -376,7 +404,7 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
             assertThat(process == null && key.endsWith(".run")).as(key).isFalse();
             call.apply();
         });
-        restoreTasks();
+        restoreTasksWithoutCrash();
         assertExactResults();
     }
 
@@ -391,7 +419,7 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
                 .orElseThrow();
         bucket.objects.put(key, new byte[bucket.objects.get(key).length]);
         startWorkersAgain();
-        restoreTasks();
+        restoreTasksWithoutCrash();
         runFor(20_000);
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
 
