@@ -1,7 +1,9 @@
 package dev.attest.log;
 
 import dev.attest.store.InputPosition;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class CoalescingCursor implements Cursor {
     static final int MAX_PART_BYTES = 8 << 10;
     static final int MAX_JOINED_BYTES = 64 << 10;
+    private static final long BATCH_OVERHEAD_BYTES = 256;
 
     private final Cursor delegate;
-    private @Nullable Batch pendingBatch;
+    private final Deque<Batch> pendingBatches = new ArrayDeque<>(1);
+    private long pendingBytes;
     private @Nullable RuntimeException pendingFailure;
 
     public CoalescingCursor(Cursor delegate) {
@@ -23,13 +27,12 @@ public final class CoalescingCursor implements Cursor {
 
     @Override
     public @Nullable Batch poll() {
+        Batch first = pollNext();
         RuntimeException failure = pendingFailure;
-        pendingFailure = null;
-        if (failure != null) {
+        if (first == null && failure != null) {
+            pendingFailure = null;
             throw failure;
         }
-        Batch first = pendingBatch != null ? pendingBatch : delegate.poll();
-        pendingBatch = null;
         return first != null && isSmall(first) ? joinBatches(first) : first;
     }
 
@@ -37,9 +40,12 @@ public final class CoalescingCursor implements Cursor {
         List<FetchedRecords> parts = new ArrayList<>(List.of(first.records()));
         InputPosition end = first.next();
         for (int byteCount = first.records().getCopyBytes(); byteCount < MAX_JOINED_BYTES; ) {
-            Batch next = pollAhead();
+            Batch next = pollNext();
             if (next == null || !isSmall(next)) {
-                pendingBatch = next;
+                if (next != null) {
+                    pendingBatches.addFirst(next);
+                    pendingBytes += getRetainedBytes(next);
+                }
                 break;
             }
             parts.add(next.records());
@@ -49,10 +55,33 @@ public final class CoalescingCursor implements Cursor {
         return parts.size() == 1 ? first : new Batch(FetchedRecords.concatenate(parts), end);
     }
 
+    @Override
+    public @Nullable Batch readAhead(long maxBytes) {
+        Batch batch = pendingBytes < maxBytes ? pollDelegate() : null;
+        if (batch != null) {
+            pendingBatches.addLast(batch);
+            pendingBytes += getRetainedBytes(batch);
+        }
+        return batch;
+    }
+
+    private @Nullable Batch pollNext() {
+        Batch batch = pendingBatches.pollFirst();
+        if (batch == null) {
+            return pollDelegate();
+        }
+        pendingBytes -= getRetainedBytes(batch);
+        return batch;
+    }
+
+    private static long getRetainedBytes(Batch batch) {
+        return BATCH_OVERHEAD_BYTES + batch.records().getArray().length;
+    }
+
     /** A failure must follow the records before it. */
-    private @Nullable Batch pollAhead() {
+    private @Nullable Batch pollDelegate() {
         try {
-            return delegate.poll();
+            return pendingFailure == null ? delegate.poll() : null;
         } catch (RuntimeException e) {
             pendingFailure = e;
             return null;

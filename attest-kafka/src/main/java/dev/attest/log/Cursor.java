@@ -48,6 +48,14 @@ public interface Cursor extends AutoCloseable {
     @Nullable
     Batch poll();
 
+    /**
+     * Returns a further fetched batch, which {@link #poll} will still deliver. It returns null if there is none, if {@code maxBytes}
+     * of such batches wait, or if the cursor cannot read ahead.
+     */
+    default @Nullable Batch readAhead(long maxBytes) {
+        return null;
+    }
+
     /** Lets the reader overwrite the array of {@code batch}, which {@link #poll} returned and nobody will read again. */
     default void recycleBatch(Batch batch) {}
 

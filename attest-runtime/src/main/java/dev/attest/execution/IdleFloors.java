@@ -8,6 +8,7 @@ import dev.attest.program.Watermarks;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdleFloors {
     private static final long MIN_READING_INTERVAL_MS = 10;
+    private static final int BATCHES_PER_STEP = 2;
     private static final long MAX_READING_INTERVAL_MS = 250;
 
     private final List<SourceCaller> sources;
@@ -29,6 +31,9 @@ final class IdleFloors {
 
     /** The highest time of this task's own calls that wait for a floor. Those of other tasks arrive with the watermarks. */
     private LogicalTime awaitedTime = LogicalTime.MIN;
+
+    /** The sources that have waited for a watermark. */
+    private final List<SourceCaller> leadingSources = new ArrayList<>();
 
     private @Nullable Request<Long> reading;
     private long readingStartMs = Long.MIN_VALUE;
@@ -51,6 +56,32 @@ final class IdleFloors {
             long fetchedTimeMs = source.findLatestFetchedTimeMs();
             awaitedTime = LogicalTime.max(source.getCallKey().time(), LogicalTime.fromTimestamp(fetchedTimeMs));
         }
+    }
+
+    /** Makes {@link #readAhead} include {@code source}. */
+    void addLeadingSource(SourceCaller source) {
+        if (!leadingSources.contains(source)) {
+            leadingSources.add(source);
+        }
+    }
+
+    /**
+     * Requests the floors for up to {@code maxBytes} of a backlog before its records wait for them. A watermark takes several commits,
+     * and would otherwise release one batch ({@code journal/stage-cpu.md}). Returns whether it has read any.
+     */
+    boolean readAhead(long maxBytes) {
+        boolean hasRead = false;
+        for (SourceCaller source : leadingSources) {
+            for (int count = 0; count < BATCHES_PER_STEP; count++) {
+                long timeMs = source.readAhead(maxBytes / leadingSources.size());
+                if (timeMs < 0) {
+                    break;
+                }
+                awaitedTime = LogicalTime.max(awaitedTime, LogicalTime.fromTimestamp(timeMs));
+                hasRead = true;
+            }
+        }
+        return hasRead;
     }
 
     /** With {@code advanceTimeWhenIdle}, lets the brokers' clock count as a source's time once it makes one of {@code callers} due. */

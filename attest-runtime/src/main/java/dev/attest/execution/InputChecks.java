@@ -3,6 +3,7 @@ package dev.attest.execution;
 import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.InputRecord;
+import dev.attest.log.FetchedRecords;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.LogQueries;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -129,10 +130,15 @@ final class InputChecks {
      * leads its predecessors by more than {@code maxLeadMs}.
      */
     long findLatestFetchedTimeMs(long startMs, long maxLeadMs) {
+        return findLatestTimeMs(queue.getRecords(), queue.getFirstIndex(), startMs, maxLeadMs);
+    }
+
+    /** Like {@link #findLatestFetchedTimeMs}, for {@code records} from {@code firstIndex} on. */
+    long findLatestTimeMs(FetchedRecords records, int firstIndex, long startMs, long maxLeadMs) {
         long timeMs = startMs;
         long limitMs = queries.getBrokerTimeLowerBoundMs() + TaskTime.MAX_LEAD_MS;
-        for (int index = queue.getFirstIndex(); index < queue.getRecords().size(); index++) {
-            long timestampMs = queue.getRecords().getTimestamp(index);
+        for (int index = firstIndex; index < records.size(); index++) {
+            long timestampMs = records.getTimestamp(index);
             if (timestampMs > timeMs && timestampMs <= limitMs && !jumps.isDisputed(timestampMs)) {
                 if (timestampMs - timeMs > maxLeadMs) {
                     break;

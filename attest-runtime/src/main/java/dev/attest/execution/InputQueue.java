@@ -306,6 +306,11 @@ final class InputQueue implements Handover, AutoCloseable {
         return !isWaitingForHandover();
     }
 
+    /** See {@link Cursor#readAhead}. Records beyond a pending handover may never be processed here. */
+    Cursor.@Nullable Batch readAhead(long maxBytes) {
+        return handover.isFinal() ? cursor.readAhead(maxBytes) : null;
+    }
+
     /** Polls a cursor of this input, and names the input if its position is lost. */
     Cursor.@Nullable Batch pollCursor(Cursor inputCursor) {
         try {

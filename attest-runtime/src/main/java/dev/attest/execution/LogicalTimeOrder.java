@@ -129,6 +129,7 @@ final class LogicalTimeOrder implements CallOrder {
                 () -> versions.purgeVersion(minReaderKey) || parts.scheduler().runNextPurge() ? 1 : 0);
         // The watermark that releases the waiting records applies only after the further ones.
         hasWorked = hasWorked || slices.runSlice(() -> reader.runStep(progress.getBufferBytes(), /* maySpill= */ true));
+        hasWorked |= floors.readAhead(progress.getBufferBytes());
         floors.awaitIdleTime(callers.all);
         floors.requestFloors(progress.getStopTime());
         progress.raiseHighestTime(floors.getAwaitedTime());
@@ -197,6 +198,9 @@ final class LogicalTimeOrder implements CallOrder {
         if (blocker != null) {
             if (!blocker.isReady() && caller instanceof SourceCaller source && !source.isTimedByEmission()) {
                 floors.awaitFloor(source);
+                if (blocker instanceof StageCaller) {
+                    floors.addLeadingSource(source);
+                }
             }
             return null;
         }

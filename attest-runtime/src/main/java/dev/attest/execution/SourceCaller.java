@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.api.InputMode;
 import dev.attest.api.TransientException;
+import dev.attest.log.Cursor;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
 import dev.attest.runtime.Request;
@@ -151,6 +152,12 @@ final class SourceCaller extends InputCaller {
         return getRunner()
                 .getChecks()
                 .findLatestFetchedTimeMs(headTimestampMs, mayBeTried ? MIN_TRIAL_LEAD_MS : Long.MAX_VALUE);
+    }
+
+    /** Reads a further batch, and returns a time that its records will reach, or -1 if there is none or a trial could discard them. */
+    long readAhead(long maxBytes) {
+        Cursor.Batch batch = mayBeTried ? null : getQueue().readAhead(maxBytes / partitions.size());
+        return batch == null ? -1 : getRunner().getChecks().findLatestTimeMs(batch.records(), 0, 0, Long.MAX_VALUE);
     }
 
     boolean isHandoverPending() {

@@ -82,13 +82,14 @@ public final class NexmarkCommand implements Callable<Integer> {
     private void measureQuery(Testbed testbed, SystemUnderTest system, Query query, long seed, Report report)
             throws IOException {
         try (QueryRun run = new QueryRun(testbed, system, query, "query" + ++applicationCount, partitionCount, seed)) {
-            double rate = run.runBacklog(FIRST_BACKLOG_EVENT_COUNT);
+            double rate = run.runBacklog(FIRST_BACKLOG_EVENT_COUNT).perSecond();
             do {
-                rate = run.runBacklog(countEvents(rate, WARM_UP_BACKLOG_SECONDS));
+                rate = run.runBacklog(countEvents(rate, WARM_UP_BACKLOG_SECONDS)).perSecond();
             } while (run.getCpuSeconds() < warmUpSeconds);
             run.confineToOneCore();
-            report.addValue(
-                    query.name(), system.name(), "events/s", run.runBacklog(countEvents(rate, measuredSeconds)));
+            QueryRun.Rates rates = run.runBacklog(countEvents(rate, measuredSeconds));
+            report.addValue(query.name(), system.name(), "events/s", rates.perSecond());
+            report.addValue(query.name(), system.name(), "events per CPU second", rates.perCpuSecond());
             if (waitSeconds > 0 && !query.hasUpdates()) {
                 double waitMs = run.measureMedianWaitMs(Duration.ofSeconds(waitSeconds));
                 report.addValue(query.name(), system.name(), "median wait (ms)", waitMs);

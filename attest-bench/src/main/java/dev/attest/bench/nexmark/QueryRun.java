@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One new worker of one system, and the input and the checked results of its query. */
 final class QueryRun implements AutoCloseable {
+    /** {@code perSecond} counts from a backlog's commit to its last result, or the CPU time if that is more. */
+    record Rates(double perSecond, double perCpuSecond) {}
+
     private final Testbed testbed;
     private final String applicationId;
     private final int partitionCount;
@@ -89,8 +92,7 @@ final class QueryRun implements AutoCloseable {
         testbed.getWorkerCores().confineProcess(deployment.getWorker().getHandle());
     }
 
-    /** Returns events per second, of the time from the backlog's commit to its last result or of CPU time if that is more. */
-    double runBacklog(long minEventCount) {
+    Rates runBacklog(long minEventCount) {
         producer.beginTransaction();
         long eventCount = generator.writeBacklog(minEventCount, partitionCount);
         producer.flush();
@@ -98,7 +100,9 @@ final class QueryRun implements AutoCloseable {
         long startNanos = System.nanoTime();
         producer.commitTransaction();
         verifyResults(result -> {});
-        return eventCount / Math.max((System.nanoTime() - startNanos) / 1e9, getCpuSeconds() - startCpuSeconds);
+        double cpuSeconds = getCpuSeconds() - startCpuSeconds;
+        double wallSeconds = (System.nanoTime() - startNanos) / 1e9;
+        return new Rates(eventCount / Math.max(wallSeconds, cpuSeconds), eventCount / cpuSeconds);
     }
 
     /** Sends events with the clock's timestamps, and returns the median time from there to a committed result. */
