@@ -121,10 +121,12 @@ final class StreamJoin<K, V, W, R> {
         return (key, value, timestampMs, headers) -> {
             Graph.requirePart(key, "key", label);
             Graph.requirePart(value, "value", label);
-            if (timestampMs < 0 || timestampMs < task.getStreamTimeMs() - graceMs) {
+            // A timer's record can be 1 ms ahead of the time that it sees behind a stage.
+            boolean isValid = timestampMs >= 0 && timestampMs <= task.getWriteTimeMs() + 1;
+            if (!isValid || timestampMs < task.getStreamTimeMs() - graceMs) {
                 late.accept(key, value, timestampMs, headers);
             }
-            if (timestampMs < 0) {
+            if (!isValid) {
                 return;
             }
 

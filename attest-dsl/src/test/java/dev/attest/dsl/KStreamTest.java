@@ -119,6 +119,44 @@ class KStreamTest {
     }
 
     @Test
+    void unmatchedResultOfATimerBehindAStageIsKept() {
+        input.<String>processWithTimers("delay", context -> new StreamProcessor<>() {
+                    @Override
+                    public void process(String key, String value) {
+                        context.scheduleTimer(context.getTimestampMs() + 5);
+                    }
+
+                    @Override
+                    public void onTimer(String key, long timeMs) {
+                        context.forward("due");
+                    }
+                })
+                .withValueSerde(Serdes.String())
+                .repartition("stage")
+                .leftJoin("pairs", builder.stream(OTHER), (left, right) -> left + right, RANGE)
+                .to(OUTPUT);
+        TestDriver driver = new TestDriver(builder.build());
+
+        driver.send(INPUT, "key", "", 1);
+        driver.send(OTHER, "other", "", 100);
+
+        assertThat(readLines(driver, OUTPUT)).containsExactly("key=duenull@6");
+    }
+
+    @Test
+    void joinRefusesATimestampFarAheadAsLate() {
+        input.sideOutputLateData(OUTPUT)
+                .leftJoin("pairs", builder.stream(OTHER), (left, right) -> left, RANGE)
+                .foreach((key, value) -> {});
+        TestDriver driver = new TestDriver(builder.build());
+        long timestampMs = TestDriver.START_TIME.plusSeconds(7_200).toEpochMilli();
+
+        driver.send(INPUT, "key", "ahead", timestampMs);
+
+        assertThat(readLines(driver, OUTPUT)).containsExactly("key=ahead@" + timestampMs);
+    }
+
+    @Test
     void manyRecordsOfOneKeyAndTimeAllExpire() {
         input.leftJoin("pairs", builder.stream(OTHER), (left, right) -> left, RANGE)
                 .to(OUTPUT);

@@ -84,7 +84,8 @@ public final class NexmarkCommand implements Callable<Integer> {
         try (QueryRun run = new QueryRun(testbed, system, query, "query" + ++applicationCount, partitionCount, seed)) {
             double rate = run.runBacklog(FIRST_BACKLOG_EVENT_COUNT).perSecond();
             do {
-                rate = run.runBacklog(countEvents(rate, WARM_UP_BACKLOG_SECONDS)).perSecond();
+                rate = run.runBacklog(countEvents(rate, WARM_UP_BACKLOG_SECONDS))
+                        .perSecond();
             } while (run.getCpuSeconds() < warmUpSeconds);
             run.confineToOneCore();
             QueryRun.Rates rates = run.runBacklog(countEvents(rate, measuredSeconds));
