@@ -172,7 +172,7 @@ public final class ChangelogSource implements AutoCloseable {
     }
 
     /**
-     * Calls {@code read} again if it has lost its position and the log start has advanced, as when a running owner
+     * Calls {@code read} again if it has lost its position or its snapshots and the log start has advanced, as when a running owner
      * truncates the changelog. Each call of {@code read} must determine its offsets anew.
      */
     public <T> T retryAfterTruncation(int partition, Supplier<T> read) {
@@ -180,7 +180,7 @@ public final class ChangelogSource implements AutoCloseable {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 return read.get();
-            } catch (PositionLostException e) {
+            } catch (PositionLostException | SnapshotLoadException e) {
                 long logStart = getOffsets(partition).start();
                 if (logStart <= previousStart || attemptCount == MAX_READ_ATTEMPT_COUNT) {
                     throw e;

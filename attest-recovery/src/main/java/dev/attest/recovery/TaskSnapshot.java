@@ -1,7 +1,6 @@
 package dev.attest.recovery;
 
 import dev.attest.execution.EpochCorrection;
-import dev.attest.log.PositionLostException;
 import dev.attest.protocol.ScratchReplay;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** The verified state of one task at its last confirmed commit, rebuilt from the changelog and its snapshots into temporary files. */
 public final class TaskSnapshot implements AutoCloseable {
     private static final int RECORD_BYTES = 256 << 10;
-    private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final TaskStore store;
 
@@ -35,7 +33,7 @@ public final class TaskSnapshot implements AutoCloseable {
     /** Blocks. {@code scratch} has no files of this task. */
     public static TaskSnapshot rebuildTask(
             ChangelogSource source, int partition, StateDirectory scratch, List<StoreDefinition> definitions) {
-        for (int attemptCount = 1; ; attemptCount++) {
+        return source.retryAfterTruncation(partition, () -> {
             long logStart = source.getOffsets(partition).start();
             CommittedRecord last = source.findConfirmedCommit(partition);
             source.openChangelog(partition)
@@ -48,12 +46,9 @@ public final class TaskSnapshot implements AutoCloseable {
                 return snapshot;
             } catch (RuntimeException e) {
                 snapshot.close();
-                // The owner can truncate the changelog up to a later commit's rebuild start.
-                if (!(e instanceof PositionLostException) || attemptCount == MAX_ATTEMPT_COUNT) {
-                    throw e;
-                }
+                throw e;
             }
-        }
+        });
     }
 
     /** Returns null if the task has never committed. */

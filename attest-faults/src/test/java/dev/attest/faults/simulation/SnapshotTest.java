@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -380,6 +381,24 @@ class SnapshotTest extends SnapshotTestBase {
     @Test
     void commandRebuildsATaskFromItsSnapshot() {
         startUntilTruncated(1);
+        assertCommandRebuildsTask();
+    }
+
+    @Test
+    void commandRebuildsATaskWhoseOwnerTruncatesPastTheSelectedSnapshots() {
+        startUntilTruncated(1);
+        AtomicBoolean isFirstCall = new AtomicBoolean(true);
+        bucket.setInterceptor((process, operation, key, call) -> {
+            if (process == null && isFirstCall.getAndSet(false)) {
+                runFor(10 * INTERVAL_MS);
+            }
+            call.apply();
+        });
+        assertCommandRebuildsTask();
+        assertThat(isFirstCall).isFalse();
+    }
+
+    private void assertCommandRebuildsTask() {
         RecoverProcess command = createCommand();
         command.useScratchDirectory(scratch -> {
             try (ChangelogSource source = command.openChangelog();
