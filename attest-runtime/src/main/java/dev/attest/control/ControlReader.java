@@ -31,6 +31,9 @@ public final class ControlReader implements ControlView, AutoCloseable {
     /** Below the topic's {@code delete.retention.ms}: a reader that was idle for longer can miss tombstones. */
     private static final long RELOAD_AFTER_MS = 600_000;
 
+    /** A topic that is recreated or truncated before the first fetch never reaches the end that it has reported. */
+    private static final long END_RENEWAL_MS = 10_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlReader.class);
     private static final InputPosition LOG_START = new InputPosition(LogReader.EARLIEST, -1);
 
@@ -48,6 +51,7 @@ public final class ControlReader implements ControlView, AutoCloseable {
     private int lostPositionCount;
     private long reopenAtMs;
     private long lastBatchMs;
+    private long endRequestMs;
     private volatile long expeditedUntilMs = Long.MIN_VALUE;
 
     public ControlReader(Log log, TopicPartition partition, Scheduling scheduling) {
@@ -78,6 +82,7 @@ public final class ControlReader implements ControlView, AutoCloseable {
     /** Makes {@link #isCaughtUp} false until the reader has passed the log end as of now. */
     public void requestEnd() {
         expediteReads();
+        endRequestMs = scheduling.getNowMs();
         endRequest = new Request<>("find the end of " + partition, scheduling, () -> log.getOffsets(partition));
     }
 
@@ -133,6 +138,12 @@ public final class ControlReader implements ControlView, AutoCloseable {
         } catch (LogException e) {
             handleFailure(e);
             return;
+        }
+        if (endRequest != null
+                && endRequest.poll()
+                && !hasRead(endRequest.getResult())
+                && scheduling.hasReached(Math.max(lastBatchMs, endRequestMs) + END_RENEWAL_MS)) {
+            requestEnd();
         }
         boolean isFetching = cursorFailure == null || current.getEndOffset() >= 0;
         if (endRequest != null && endRequest.poll() && hasRead(endRequest.getResult()) && isFetching) {

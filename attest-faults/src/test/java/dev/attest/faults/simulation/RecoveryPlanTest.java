@@ -2,9 +2,11 @@ package dev.attest.faults.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
@@ -20,7 +22,10 @@ import dev.attest.program.StageKey;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.ResultPolicy;
+import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.InputProgress;
+import dev.attest.testkit.simulation.Route;
+import dev.attest.testkit.simulation.SimulatedLog;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -466,6 +471,26 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         assertThat(acceptEveryPlan(Recovery::resumeTasks))
                 .extracting(Loss::kind)
                 .contains(Loss.Kind.MISSING_RESULTS);
+    }
+
+    @Test
+    void controlReaderCatchesUpWithATopicThatIsRecreatedBeforeItsFirstFetch() {
+        TopicPartition control = environment.getTopics().getControl();
+        SimulatedLog log = environment.cluster().connect();
+        log.getConnection().setRoutesDown(new Route(Route.Kind.FETCH, control)::equals);
+        BlockingScheduling scheduling = createProcess().getScheduling();
+        try (ControlReader reader = new ControlReader(log, control, scheduling)) {
+            reader.poll(task -> {});
+            runFor(1_000);
+            recreateTopic(control.topic());
+            log.getConnection().setRoutesDown(route -> false);
+
+            assertThatCode(() -> scheduling.waitUntil("the end of " + control, () -> {
+                        reader.poll(task -> {});
+                        return reader.isCaughtUp();
+                    }))
+                    .doesNotThrowAnyException();
+        }
     }
 
     @Test
