@@ -76,3 +76,7 @@ Two of 40 seeds of `MigrationSimulationTest.backupOfAGrownInputIsRestoredExactly
 ## Independent test
 
 A model tester sent 38,180 payments while the input grew from 3 to 6 and 12 partitions, once while all workers were down, with producers on both counts and 5 kills. Its own oracle found no wrong result.
+
+## The wait on a real broker
+
+One broker and one worker with 4 tasks got 500 payments/s, on 4 shared cores of a busy machine. The input grew from 8 to 16, 24 and 32 partitions, and the producer refreshed its metadata every 100 ms. The longest wait in the 2.5 s after each growth was 626, 624 and 512 ms, and 214 to 382 ms in the other periods. The reacquisition of 2,048 tasks at once is not measured.

@@ -50,10 +50,8 @@ public final class ErasureSteps {
                 control.poll(partition -> {});
                 return control.isCaughtUp();
             });
-            Erasure request =
-                    Erasure.createRequest(RandomIds.createId(environment.getRandom()), topics.applicationId(), subject);
-            ErasureCall call = new ErasureCall(
-                    request,
+            
+            ErasureCall call = new ErasureCall(Erasure.hashSubject(topics.applicationId(), subject), () -> RandomIds.createId(environment.getRandom()),
                     source.getPartitionCount(),
                     new ControlWriter(log, topics.getControl()),
                     control,

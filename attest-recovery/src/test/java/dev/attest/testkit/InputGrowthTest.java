@@ -1,5 +1,8 @@
 package dev.attest.testkit;
 
+import java.time.Duration;
+import dev.attest.api.Processors;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -228,6 +231,27 @@ class InputGrowthTest {
     }
 
     @Test
+void deterministicJobHaltsUntilItsGrowthIsAccepted() {
+  Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+  deployment.cluster.createTopic(stage.resolveName(TestDriver.APPLICATION_ID), TASK_COUNT, 1 << 20);
+  Application application = Application.builder()
+      .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+      .addInput(INPUT, Processors.forward(stage)).uses(stage)
+      .addRepartition(stage, task -> record -> task.getOutput(OUTPUT).emit(record.getKey(), "1")).uses()
+      .requireDeterminism(Duration.ofSeconds(40))
+      .build();
+  deployment.deploy(application, 0);
+  growInput(2 * TASK_COUNT);
+  deployment.settle();
+  assertHalted("requireDeterminism");
+
+  acceptGrowth(application);
+  sendRound(InputGrowthTest::selectByMurmur2, 2 * TASK_COUNT);
+  deployment.scheduler.runFor(60_000);
+  assertRoundCount(1);
+}
+
+@Test
     void recordsOfAnUnevenCountAreDeadLetteredAfterGrowthToAMultiple() {
         deployment.deploy(
                 defineCounter(InputMode.MERGED)

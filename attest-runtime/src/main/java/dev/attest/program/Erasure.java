@@ -20,8 +20,8 @@ public record Erasure(UUID id, String subjectHash, SortedMap<String, Position> p
     /** The offset of the first record that follows an erasure. */
     public record Position(UUID topicId, long offset) {}
 
-    public static Erasure createRequest(UUID id, String applicationId, byte[] subject) {
-        return new Erasure(id, hashSubject(applicationId, subject), Collections.emptySortedMap(), Long.MAX_VALUE);
+    public static Erasure createRequest(UUID id, String subjectHash) {
+        return new Erasure(id, subjectHash, Collections.emptySortedMap(), Long.MAX_VALUE);
     }
 
     /** Returns the SHA-256 of the application ID, a zero byte and {@code subject}, in hexadecimal. */

@@ -62,7 +62,7 @@ final class ErasureCalls {
         if (call.request == null) {
             try {
                 call.request = new ErasureCall(
-                        Erasure.createRequest(ids.get(), context.settings().applicationId(), call.subject),
+                        Erasure.hashSubject(context.settings().applicationId(), call.subject), ids,
                         context.monitor().getChangelog().getPartitionCount(),
                         new ControlWriter(
                                 context.log(), context.program().getTopics().getControl()),

@@ -188,7 +188,24 @@ class ErasureTest {
         assertThat(run.readValues(PaymentSender.OUTPUT, 1).get(1)).contains("\"total_minor\":200,");
     }
 
-    /** As after a restore from a mirror, the tombstone's offset says nothing. */
+    @Test
+void requestThatVanishesIsRepeated() {
+  createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
+  startWorkers();
+  sendPayment(0, "merchant", "p");
+  List<Machine> machines = run.getFleet().listEnabled();
+  machines.forEach(machine -> machine.setEnabled(false));
+  run.getFleet().crashAll(false);
+  run.scheduler.schedule(5_000, () -> {
+    var request = new ControlRecord.ErasureRequest(run.readControl().getErasures().listRequests().get(0));
+    var unused = new ControlWriter(run.cluster.connect(), run.environment.getTopics().getControl()).appendTombstone(request);
+  });
+  run.scheduler.schedule(10_000, () -> machines.forEach(machine -> machine.setEnabled(true)));
+
+  assertThat(run.eraseSubject("merchant", 0)).containsOnlyKeys(0);
+}
+
+/** As after a restore from a mirror, the tombstone's offset says nothing. */
     @Test
     void tombstoneOfAnotherTopicIdAppliesAtItsStreamTime() {
         createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
