@@ -29,3 +29,4 @@ Only a store that was in use until the switch can be migrated. One that a rollba
 
 - The builder first compared the two definitions with `equals`. `Serdes.String()` returns a new object each time, so 17 of 20 tests were refused.
 - The test's model cannot tell the time of the switch from the results alone: a commit can have the stream time of a record that it has not processed. It accepts either of the two times.
+- A model tester wiped one worker's disk, and later deployed a migration. All tasks stopped, because the former disk counted as an absent worker with the old version. The simulation had hidden that by removing absent workers itself. The coordinator now removes a member when exactly one other member has its name and runs. Counting the workers instead cannot tell this from an outage in the middle of a deployment.

@@ -50,8 +50,10 @@ public final class ErasureSteps {
                 control.poll(partition -> {});
                 return control.isCaughtUp();
             });
-            
-            ErasureCall call = new ErasureCall(Erasure.hashSubject(topics.applicationId(), subject), () -> RandomIds.createId(environment.getRandom()),
+
+            ErasureCall call = new ErasureCall(
+                    Erasure.hashSubject(topics.applicationId(), subject),
+                    () -> RandomIds.createId(environment.getRandom()),
                     source.getPartitionCount(),
                     new ControlWriter(log, topics.getControl()),
                     control,

@@ -1,8 +1,5 @@
 package dev.attest.testkit;
 
-import java.time.Duration;
-import dev.attest.api.Processors;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +10,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
+import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 import dev.attest.control.ControlRecord;
 import dev.attest.program.RecordId;
@@ -22,6 +20,7 @@ import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.runtime.Stall;
 import dev.attest.task.PhaseName;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -231,27 +230,29 @@ class InputGrowthTest {
     }
 
     @Test
-void deterministicJobHaltsUntilItsGrowthIsAccepted() {
-  Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
-  deployment.cluster.createTopic(stage.resolveName(TestDriver.APPLICATION_ID), TASK_COUNT, 1 << 20);
-  Application application = Application.builder()
-      .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
-      .addInput(INPUT, Processors.forward(stage)).uses(stage)
-      .addRepartition(stage, task -> record -> task.getOutput(OUTPUT).emit(record.getKey(), "1")).uses()
-      .requireDeterminism(Duration.ofSeconds(40))
-      .build();
-  deployment.deploy(application, 0);
-  growInput(2 * TASK_COUNT);
-  deployment.settle();
-  assertHalted("requireDeterminism");
+    void deterministicJobHaltsUntilItsGrowthIsAccepted() {
+        Topic<String, String> stage = Topic.managed("stage", Serdes.String(), Serdes.String());
+        deployment.cluster.createTopic(stage.resolveName(TestDriver.APPLICATION_ID), TASK_COUNT, 1 << 20);
+        Application application = Application.builder()
+                .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
+                .addInput(INPUT, Processors.forward(stage))
+                .uses(stage)
+                .addRepartition(stage, task -> record -> task.getOutput(OUTPUT).emit(record.getKey(), "1"))
+                .uses()
+                .requireDeterminism(Duration.ofSeconds(40))
+                .build();
+        deployment.deploy(application, 0);
+        growInput(2 * TASK_COUNT);
+        deployment.settle();
+        assertHalted("requires determinism");
 
-  acceptGrowth(application);
-  sendRound(InputGrowthTest::selectByMurmur2, 2 * TASK_COUNT);
-  deployment.scheduler.runFor(60_000);
-  assertRoundCount(1);
-}
+        acceptGrowth(application);
+        sendRound(InputGrowthTest::selectByMurmur2, 2 * TASK_COUNT);
+        deployment.scheduler.runFor(60_000);
+        assertRoundCount(1);
+    }
 
-@Test
+    @Test
     void recordsOfAnUnevenCountAreDeadLetteredAfterGrowthToAMultiple() {
         deployment.deploy(
                 defineCounter(InputMode.MERGED)

@@ -134,6 +134,11 @@ public sealed interface ControlRecord {
             return worker.directoryId().toString().substring(0, 8);
         }
 
+        /** Returns the name without the process ID with which a default name begins. */
+        String getStableName() {
+            return name.replaceFirst("^\\d+@", "");
+        }
+
         public String getDisplayName() {
             return name.isEmpty() ? getShortId() : name + " (" + getShortId() + ")";
         }

@@ -1,21 +1,20 @@
 package dev.attest.control;
 
-import java.util.UUID;
-import java.util.function.Supplier;
-
 import dev.attest.program.Erasure;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Requests one erasure, and waits for the report of every task. The tasks finish it even if the caller ends. */
 public final class ErasureCall {
     private final String subjectHash;
-private final Supplier<UUID> ids;
-private Erasure erasure;
+    private final Supplier<UUID> ids;
+    private Erasure erasure;
     private final int taskCount;
     private final ControlView control;
     private final Reconciler reconciler;
@@ -23,14 +22,20 @@ private Erasure erasure;
     private boolean isReported;
 
     /** Throws {@link IllegalStateException} if the feature level in {@code control}, which must be current, is too low. */
-    public ErasureCall(String subjectHash, Supplier<UUID> ids, int taskCount, ControlWriter writer, ControlView control, Scheduling scheduling) {
+    public ErasureCall(
+            String subjectHash,
+            Supplier<UUID> ids,
+            int taskCount,
+            ControlWriter writer,
+            ControlView control,
+            Scheduling scheduling) {
         if (!control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             throw new IllegalStateException("an erasure needs feature level 4, but the application has level "
                     + control.getFeatureLevel().getNumber() + ". 'attest upgrade' shows what it waits for");
         }
         this.subjectHash = subjectHash;
-this.ids = ids;
-erasure = Erasure.createRequest(ids.get(), subjectHash);
+        this.ids = ids;
+        erasure = Erasure.createRequest(ids.get(), subjectHash);
         this.taskCount = taskCount;
         this.control = control;
         reconciler = new Reconciler(writer, control, scheduling);
@@ -41,12 +46,12 @@ erasure = Erasure.createRequest(ids.get(), subjectHash);
         List<Erasure> requests = control.getErasures().listRequests();
         boolean isLive = requests.contains(erasure);
         isReported |= listPendingTasks(erasure).isEmpty();
-if (hasSeenRequest && !isLive && !isReported) {
-  // Kafka has lost the request, or later reports have replaced those for which another caller has removed it.
-  erasure = Erasure.createRequest(ids.get(), subjectHash);
-  hasSeenRequest = false;
-}
-hasSeenRequest |= isLive;
+        if (hasSeenRequest && !isLive && !isReported) {
+            // Kafka has lost the request, or later reports have replaced those for which another caller has removed it.
+            erasure = Erasure.createRequest(ids.get(), subjectHash);
+            hasSeenRequest = false;
+        }
+        hasSeenRequest |= isLive;
         if (!reconciler.pollReady()) {
             return false;
         }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * On the coordinator, raises the feature level and changes the agreed definition when the workers are ready. A wrong
  * or late decision costs time only: a worker that does not support the outcome runs no task.
  *
- * <p>For the feature level, an absent worker that supports {@link FeatureLevel#MINIMUM} counts until an operator removes it.
+ * <p>For the feature level, an absent worker that supports {@link FeatureLevel#MINIMUM} counts until an operator removes it, or a worker with its name or directory runs.
  * For the definition, an absent worker counts until it
  * is <i>replaced</i>: it has been absent for a while, and the present workers are at least as many as the absent ones
  * that differ. Otherwise a deployment onto new disks would never start to process. An outage looks the same, so a
@@ -89,13 +89,24 @@ public final class UpgradeCoordinator {
         if (nowMs - observingSinceMs >= OBSERVATION_DURATION_MS) {
             members.stream()
                     .filter(member -> isAbsentFor(member, OBSERVATION_DURATION_MS)
-                            && liveWorkers.stream().anyMatch(member.worker()::hasSameDirectory))
+                            && (liveWorkers.stream().anyMatch(member.worker()::hasSameDirectory)
+                                    || hasNamedSuccessor(member, members)))
                     .forEach(reconciler::appendTombstone);
             raiseLevel();
             if (!adoptMajorityDefinition(members)) {
                 changeDefinition(members);
             }
         }
+    }
+
+    /** A worker keeps its name on a new disk. A name that all members have, or several present ones, identifies none. */
+    private boolean hasNamedSuccessor(Member absent, List<Member> members) {
+        List<Member> named = members.stream()
+                .filter(member -> member.getStableName().equals(absent.getStableName()))
+                .toList();
+        return !absent.name().isEmpty()
+                && named.size() < members.size()
+                && named.stream().filter(member -> !isAbsentFor(member, 0)).count() == 1;
     }
 
     private void raiseLevel() {

@@ -62,7 +62,8 @@ final class ErasureCalls {
         if (call.request == null) {
             try {
                 call.request = new ErasureCall(
-                        Erasure.hashSubject(context.settings().applicationId(), call.subject), ids,
+                        Erasure.hashSubject(context.settings().applicationId(), call.subject),
+                        ids,
                         context.monitor().getChangelog().getPartitionCount(),
                         new ControlWriter(
                                 context.log(), context.program().getTopics().getControl()),

@@ -14,6 +14,7 @@ final class Machine {
     private Consumer<WorkerProcess> onNextStart = started -> {};
     private boolean isEnabled;
     private int startCount;
+    private boolean hasStableName;
 
     Machine(int index, Environment environment) {
         this.index = index;
@@ -41,6 +42,11 @@ final class Machine {
         scheduleStart();
     }
 
+    /** Gives all later processes one name, as an operator would. Traces tell them apart otherwise. */
+    void useStableName() {
+        hasStableName = true;
+    }
+
     /** Passes the next process to {@code action} before it opens the disk. */
     void setOnNextStart(Consumer<WorkerProcess> action) {
         onNextStart = action;
@@ -64,7 +70,7 @@ final class Machine {
         Scheduler scheduler = environment.scheduler();
         scheduler.schedule(scheduler.drawLogUniform(environment.scenario().maxFaultDurationMs()), () -> {
             if (isEnabled && getProcess() == null) {
-                String name = "worker-" + index + "." + ++startCount;
+                String name = "worker-" + index + (hasStableName ? "" : "." + ++startCount);
                 process = new WorkerProcess(
                         environment.scenario().createSettings(name, index, scheduler.getMonotonicMs()),
                         disk,

@@ -89,6 +89,7 @@ final class ChangingJobRun {
 
     void startWorkers() {
         fleet = Fleet.start(environment);
+        fleet.machines().forEach(Machine::useStableName);
         faults = new FaultSchedule(environment, fleet);
     }
 

@@ -189,23 +189,26 @@ class ErasureTest {
     }
 
     @Test
-void requestThatVanishesIsRepeated() {
-  createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
-  startWorkers();
-  sendPayment(0, "merchant", "p");
-  List<Machine> machines = run.getFleet().listEnabled();
-  machines.forEach(machine -> machine.setEnabled(false));
-  run.getFleet().crashAll(false);
-  run.scheduler.schedule(5_000, () -> {
-    var request = new ControlRecord.ErasureRequest(run.readControl().getErasures().listRequests().get(0));
-    var unused = new ControlWriter(run.cluster.connect(), run.environment.getTopics().getControl()).appendTombstone(request);
-  });
-  run.scheduler.schedule(10_000, () -> machines.forEach(machine -> machine.setEnabled(true)));
+    void requestThatVanishesIsRepeated() {
+        createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
+        startWorkers();
+        sendPayment(0, "merchant", "p");
+        List<Machine> machines = run.getFleet().listEnabled();
+        machines.forEach(machine -> machine.setEnabled(false));
+        run.getFleet().crashAll(false);
+        run.scheduler.schedule(5_000, () -> {
+            var request = new ControlRecord.ErasureRequest(
+                    run.readControl().getErasures().listRequests().get(0));
+            var unused = new ControlWriter(
+                            run.cluster.connect(), run.environment.getTopics().getControl())
+                    .appendTombstone(request);
+        });
+        run.scheduler.schedule(10_000, () -> machines.forEach(machine -> machine.setEnabled(true)));
 
-  assertThat(run.eraseSubject("merchant", 0)).containsOnlyKeys(0);
-}
+        assertThat(run.eraseSubject("merchant", 0)).containsOnlyKeys(0);
+    }
 
-/** As after a restore from a mirror, the tombstone's offset says nothing. */
+    /** As after a restore from a mirror, the tombstone's offset says nothing. */
     @Test
     void tombstoneOfAnotherTopicIdAppliesAtItsStreamTime() {
         createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);

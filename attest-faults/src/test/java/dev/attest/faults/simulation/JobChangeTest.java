@@ -12,6 +12,7 @@ import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowStore;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.store.engine.KeyValueReplay;
@@ -157,6 +158,29 @@ class JobChangeTest {
         run.deploy(job.createVersion2(), () -> {});
         waitForAgreement();
         assertOneSwitch();
+    }
+
+    @Test
+    void replacedDiskDoesNotHoldAMigrationBack() {
+        startVersion1(1, scenario -> scenario.workerCount() == 3);
+        run.getFleet().machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        runLoad(50);
+        run.deploy(job.createVersion2(), () -> runLoad(10));
+
+        run.runFor(10_000);
+        assertThat(run.readControl().getAgreement().getEpoch()).isEqualTo(2);
+        assertOneSwitch();
+    }
+
+    @Test
+    void outageOfTheOtherWorkersDoesNotLetACanaryMigrate() {
+        startVersion1(1, scenario -> scenario.workerCount() == 3);
+        run.setApplication(job.createVersion2());
+        run.getFleet().machines().subList(1, 3).forEach(machine -> machine.setEnabled(false));
+        run.getFleet().crashAll(false);
+        run.runFor(600_000);
+
+        assertThat(run.readControl().getAgreement().getEpoch()).isOne();
     }
 
     @Test
