@@ -18,6 +18,10 @@ final class RoleTracker {
         return role.isOwner();
     }
 
+    boolean isRecovering() {
+        return role == CopyRole.RECOVERING;
+    }
+
     CopyRole updateRole(boolean isOwner, boolean isPlaced, Phase phase, long nowMs) {
         ActiveTask task = phase instanceof Phase.Running running ? running.task() : null;
         if (!isOwner) {

@@ -233,6 +233,11 @@ final class TaskLoop extends Loop {
         }
 
         @Override
+        boolean isRecovering() {
+            return task.isRecovering();
+        }
+
+        @Override
         public CommitCycle getCommitCycle() {
             return cycle;
         }

@@ -20,6 +20,9 @@ enum Fault {
     SCALE(Layout.STANDBY),
     KILL_BROKER(Layout.STANDBY),
     STOP_BROKER(Layout.STANDBY),
+    KILL_ZONE(Layout.STANDBY),
+    PAUSE_ZONE(Layout.STANDBY),
+    RESTART_ALL(Layout.STANDBY),
     SOAK(Layout.STANDBY),
     RESTART(Layout.SINGLE),
     RESTART_UNCACHED(Layout.SINGLE),
@@ -45,7 +48,7 @@ enum Fault {
     }
 
     boolean needsSeveralBrokers() {
-        return this == KILL_BROKER || this == STOP_BROKER || this == CUT_OFF_ONE_BROKER;
+        return this == KILL_BROKER || this == STOP_BROKER || this == KILL_ZONE || this == PAUSE_ZONE || this == CUT_OFF_ONE_BROKER;
     }
 
     boolean isApplicableTo(SystemUnderTest system) {

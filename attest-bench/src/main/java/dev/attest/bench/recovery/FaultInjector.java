@@ -87,6 +87,9 @@ final class FaultInjector {
             case SCALE -> scaleOutAndIn();
             case KILL_BROKER -> restartBroker(round, ChildProcess::kill);
             case STOP_BROKER -> restartBroker(round, ChildProcess::stop);
+            case KILL_ZONE -> failZone(round, ChildProcess::kill);
+            case PAUSE_ZONE -> failZone(round, ChildProcess::pause);
+            case RESTART_ALL -> restartAllWorkers();
             case SOAK -> new Soak(job, cluster, options, results).run();
             case RESTART, RESTART_4X -> restartAfterKill(directory -> {});
             case RESTART_UNCACHED -> restartAfterKill(Host::evictFromPageCache);
@@ -329,9 +332,40 @@ final class FaultInjector {
         results.accept("tasks moved", job.getMoveCount() - startMoveCount);
     }
 
+    /** A zone is one broker and one worker. Both are killed and restarted once results are prompt again. */
+    private void failZone(int round, Consumer<ChildProcess> fail) {
+        int brokerId = round % cluster.getBrokers().size();
+        ChildProcess worker = deployment.getWorker(chooseWorker(round, false));
+        List<ChildProcess> zone = List.of(cluster.getBrokers().get(brokerId), worker);
+        BrokerFailure brokers = new BrokerFailure(cluster);
+        try (PlainClients plain = new PlainClients(cluster)) {
+            startMs = System.currentTimeMillis();
+            zone.forEach(fail);
+            brokers.waitForNewLeaders(brokerId, deployment.getOutput().name());
+            job.waitUntilCaughtUp();
+            compareStalls("", plain);
+            zone.stream().filter(ChildProcess::isAlive).forEach(ChildProcess::kill);
+            brokers.restoreBrokers();
+            worker.start();
+            reportBrokerStall("return: ", plain);
+        }
+    }
+
+    private void restartAllWorkers() {
+        List<ChildProcess> workers = IntStream.range(0, job.workerCount).mapToObj(deployment::getWorker).toList();
+        workers.parallelStream().forEach(ChildProcess::kill);
+        workers.forEach(ChildProcess::start);
+        assignment = job.waitUntilSettled(job.workerCount, LoadedJob.REBUILD_TIMEOUT);
+        results.accept("stall, s", getStallSeconds());
+    }
+
     /** Reports the stalls once the job has settled, and sets {@link #startMs} to that time. */
     private void reportBrokerStall(String prefix, PlainClients plain) {
         assignment = job.waitUntilSettled(job.workerCount, LoadedJob.SETTLE_TIMEOUT);
+        compareStalls(prefix, plain);
+    }
+
+    private void compareStalls(String prefix, PlainClients plain) {
         double plainSeconds = plain.takeMaxWaitMs() / 1e3;
         double stallSeconds = getStallSeconds();
         results.accept(prefix + "stall, s", stallSeconds);

@@ -38,7 +38,7 @@ public final class RecoveryCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "kill,restart",
             description =
-                    "kill, pause, brief-pause, cut-off, cut-off-one-broker, kill-coordinator, destroy, destroy-two, slow-cpu, overload, rolling-restart, scale, kill-broker, stop-broker, soak, restart, restart-uncached, restart-4x, disk-lost. With a cut-off, workers reach the brokers through a proxy for the whole run (default: ${DEFAULT-VALUE}).")
+                    "kill, pause, brief-pause, cut-off, cut-off-one-broker, kill-coordinator, destroy, destroy-two, slow-cpu, overload, rolling-restart, scale, kill-broker, stop-broker, kill-zone, pause-zone, restart-all, soak, restart, restart-uncached, restart-4x, disk-lost. With a cut-off, workers reach the brokers through a proxy for the whole run (default: ${DEFAULT-VALUE}).")
     private List<String> faultNames = List.of();
 
     @Option(
@@ -79,7 +79,7 @@ public final class RecoveryCommand implements Callable<Integer> {
         List<Fault> faults = faultNames.stream().map(Fault::parse).toList();
         if (brokerCount != 3 && (brokerCount != 1 || faults.stream().anyMatch(Fault::needsSeveralBrokers))) {
             throw new IllegalArgumentException("--brokers is " + brokerCount
-                    + "; expected 3, or 1 without kill-broker, stop-broker and cut-off-one-broker");
+                    + "; expected 3, or 1 without kill-broker, stop-broker, kill-zone, pause-zone and cut-off-one-broker");
         }
         int workerCount = faults.stream()
                 .mapToInt(fault ->
