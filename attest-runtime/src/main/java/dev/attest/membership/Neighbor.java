@@ -126,10 +126,11 @@ final class Neighbor implements AutoCloseable {
             // The append has failed.
             suspicion = null;
         } else {
-            // The refutation needs about as long as the suspicion did.
+            // The refutation needs about as long as the suspicion did, unless that has waited for the end of an outage.
             readBackMs = Math.min(readBackMs, nowMs);
             long appendMs = readBackMs - suspectedMs;
-            long verdictMs = readBackMs + Math.max(timeoutMs / 3, appendMs);
+            long refutationMs = Math.min(appendMs, context.settings().getHeartbeatTimeoutMs() / 2);
+            long verdictMs = readBackMs + Math.max(timeoutMs / 3, refutationMs);
             // Neighbors that fall silent together point to this worker's own network.
             boolean hasHeardAnother = isolatedMs < silenceMs - pingIntervalMs * 3 / 2;
             if (scheduling.hasReached(Math.max(verdictMs, silentSinceMs + timeoutMs))

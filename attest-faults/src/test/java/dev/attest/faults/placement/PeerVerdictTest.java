@@ -91,6 +91,22 @@ class PeerVerdictTest {
 
     @ParameterizedTest
     @MethodSource(SEEDS)
+    void workerThatFailsWithTheControlPartitionIsReplacedSoonAfterItsOutage(int seed) {
+        ModelApplication application = ModelApplication.startWithPeers(seed, 24, 6, 1);
+        SimulatedPartition control = application.cluster.getPartition(ModelApplication.TOPICS.getControl());
+        SimulatedPartition heartbeats = application.cluster.getPartition(ModelApplication.TOPICS.getHeartbeat());
+        ModelWorker victim = application.findOrdinaryWorker();
+        control.beginOutage();
+        heartbeats.beginOutage();
+        victim.setPaused(true);
+        application.scheduler.runFor(2_500);
+        control.endOutage();
+        heartbeats.endOutage();
+        assertThat(application.waitUntilReplaced(victim)).isLessThan(600);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
     void pauseOfAllWorkersRaisesNoSuspicion(int seed) {
         ModelApplication application = ModelApplication.startWithPeers(seed, 24, 2, 1);
         application.listLiveWorkers().forEach(worker -> worker.setPaused(true));
