@@ -71,7 +71,7 @@ public final class Task {
     private final Backoff copyBackoff = new Backoff(1_000, 60_000);
     private final RepeatedFinding lostPositions = new RepeatedFinding();
     private final RoleTracker roles = new RoleTracker();
-    private final TakeoverPreparation takeover = new TakeoverPreparation();
+    private final TakeoverPreparation takeover;
     private final LateClaims lateClaims;
     private final AcquisitionTimeout acquisitionTimeout;
     private Phase phase;
@@ -101,6 +101,7 @@ public final class Task {
                 context.settings().logCheckIntervalMs(),
                 context.clock().getMonotonicMs());
         acquisitionTimeout = new AcquisitionTimeout(context.settings().progressTimeoutMs());
+        takeover = new TakeoverPreparation(context);
         lateClaims = new LateClaims(context.ownership());
         failures = new FailedRecords(partition, context);
         reporter = new TaskReporter(
@@ -145,6 +146,7 @@ public final class Task {
     /** Cancels the requests of a task without a claim, which are bound to its host's thread. */
     private void cancelHostRequests() {
         lateClaims.reset();
+        takeover.cancelRehearsal();
         if (phase instanceof Closed closed) {
             closed.retention().close();
         }
@@ -368,7 +370,7 @@ public final class Task {
         }
         if (following instanceof Standby standby) {
             sharingProof.advance(copy.getLastCommit(), context.directory().getDirectoryId(), host);
-            takeover.prepareIfDue(control, changelogPartition, context.log(), host.getNowMs());
+            takeover.prepareIfDue(control, follower.getChangelog(), copy.getLastCommit());
             if (follower.getPosition() < 0) {
                 return new Restoring(follower);
             }

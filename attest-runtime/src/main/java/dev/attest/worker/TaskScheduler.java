@@ -187,7 +187,8 @@ final class TaskScheduler {
         private boolean yieldsToRecovery() {
             return switch (role) {
                 case RECOVERING, REPLAYING_OWNER -> false;
-                case RESTORING_OWNER -> restoreFactor == 1 && !getQueue(Role.RECOVERING).isRunnable();
+                case RESTORING_OWNER ->
+                    restoreFactor == 1 && !getQueue(Role.RECOVERING).isRunnable();
                 default -> true;
             };
         }

@@ -126,7 +126,8 @@ class TaskSchedulerTest implements Scheduling {
         runRounds(2);
         List.of(running, standby, recovering).forEach(task -> task.workedMs = 0);
         runRounds(100);
-        assertThat(List.of(running.workedMs, standby.workedMs, recovering.workedMs)).containsExactly(200L, 25L, 1_600L);
+        assertThat(List.of(running.workedMs, standby.workedMs, recovering.workedMs))
+                .containsExactly(200L, 25L, 1_600L);
     }
 
     @Test

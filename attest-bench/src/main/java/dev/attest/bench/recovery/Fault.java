@@ -48,7 +48,11 @@ enum Fault {
     }
 
     boolean needsSeveralBrokers() {
-        return this == KILL_BROKER || this == STOP_BROKER || this == KILL_ZONE || this == PAUSE_ZONE || this == CUT_OFF_ONE_BROKER;
+        return this == KILL_BROKER
+                || this == STOP_BROKER
+                || this == KILL_ZONE
+                || this == PAUSE_ZONE
+                || this == CUT_OFF_ONE_BROKER;
     }
 
     boolean isApplicableTo(SystemUnderTest system) {

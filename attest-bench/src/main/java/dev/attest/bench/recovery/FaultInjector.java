@@ -352,7 +352,9 @@ final class FaultInjector {
     }
 
     private void restartAllWorkers() {
-        List<ChildProcess> workers = IntStream.range(0, job.workerCount).mapToObj(deployment::getWorker).toList();
+        List<ChildProcess> workers = IntStream.range(0, job.workerCount)
+                .mapToObj(deployment::getWorker)
+                .toList();
         workers.parallelStream().forEach(ChildProcess::kill);
         workers.forEach(ChildProcess::start);
         assignment = job.waitUntilSettled(job.workerCount, LoadedJob.REBUILD_TIMEOUT);

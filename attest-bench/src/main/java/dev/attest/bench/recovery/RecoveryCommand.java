@@ -78,8 +78,9 @@ public final class RecoveryCommand implements Callable<Integer> {
         report = new Report(testbedOptions.tableFile);
         List<Fault> faults = faultNames.stream().map(Fault::parse).toList();
         if (brokerCount != 3 && (brokerCount != 1 || faults.stream().anyMatch(Fault::needsSeveralBrokers))) {
-            throw new IllegalArgumentException("--brokers is " + brokerCount
-                    + "; expected 3, or 1 without kill-broker, stop-broker, kill-zone, pause-zone and cut-off-one-broker");
+            throw new IllegalArgumentException(
+                    "--brokers is " + brokerCount
+                            + "; expected 3, or 1 without kill-broker, stop-broker, kill-zone, pause-zone and cut-off-one-broker");
         }
         int workerCount = faults.stream()
                 .mapToInt(fault ->

@@ -121,7 +121,7 @@ public final class KafkaLog implements Log {
         coordinators = new CoordinatorPool(requests, settings.getTransactionTimeoutMs());
         clocks = new CoordinatorClocks(
                 requests, BACKGROUND_CONNECTION, () -> topics.getTransactionalId(UUID.randomUUID()) + "-clock-");
-        fenceWarmUp = new FenceWarmUp(coordinators);
+        fenceWarmUp = new FenceWarmUp(coordinators, requests);
         inspector = new ClusterInspector(requests);
         brokerSurvey = new BrokerSurvey(requests, PARTITION_COUNT_CONNECTION);
         partitionCounts = new PartitionCountCheck(brokerSurvey, CONTROLLER_CONNECTION);
@@ -291,9 +291,11 @@ public final class KafkaLog implements Log {
                 .distinct()
                 .forEach(partition -> getAppender(partition.topic()).openConnection(partition.partition()));
         var unused = getOffsets(changelog);
-        fenceWarmUp.describeSession(SessionIds.listProducerIds(sessionId).stream()
-                .map(topics::getTransactionalId)
-                .toList());
+        fenceWarmUp.describeSession(
+                SessionIds.listProducerIds(sessionId).stream()
+                        .map(topics::getTransactionalId)
+                        .toList(),
+                changelog);
     }
 
     @Override
