@@ -127,6 +127,9 @@ class TornTransactionTest extends LoadedFleetTestBase {
         startWorkers(1, 0, taskCount, 10_000);
         producer.stop();
         runFor(2_000);
+        // An idle thread commits at once. The next commit waits for its interval, and so has the input of all tasks.
+        producer.appendTo(0);
+        runFor(30);
         for (int index = 0; index < 20; index++) {
             producer.appendToAll();
         }
