@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import org.jspecify.annotations.Nullable;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.History;
@@ -50,6 +51,7 @@ final class RecoverProcess implements RecoveryEnvironment {
     private Map<TopicPartition, Long> publishedOffsets = Map.of();
     private long remainingPauseCount = Long.MAX_VALUE;
     private boolean isWriting;
+    private boolean hasResultFormat = true;
 
     RecoverProcess(Environment environment, Fleet fleet, History history, StateDisk disk) {
         this.environment = environment;
@@ -195,8 +197,16 @@ final class RecoverProcess implements RecoveryEnvironment {
         environment.recorder().note(PRINTED_LINE, line);
     }
 
+    /** Makes the command treat the payments job as a library job, whose results it cannot parse. */
+    void disableResultFormat() {
+        hasResultFormat = false;
+    }
+
     @Override
-    public ResultFormat getResultFormat() {
+    public @Nullable ResultFormat getResultFormat() {
+        if (!hasResultFormat) {
+            return null;
+        }
         return new ResultFormat(
                 PaymentResults.STORE_NAMES,
                 Payments.IMPORTS,

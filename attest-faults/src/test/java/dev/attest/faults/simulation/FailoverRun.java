@@ -52,6 +52,11 @@ final class FailoverRun {
     SimulatedMirror mirror;
 
     FailoverRun(long seed, int minTaskCount, int maxTaskCount) {
+        this(seed, minTaskCount, maxTaskCount, cluster -> {});
+    }
+
+    /** {@code topicChange} applies to the first cluster before its workers start. */
+    FailoverRun(long seed, int minTaskCount, int maxTaskCount, Consumer<SimulatedCluster> topicChange) {
         scheduler = new Scheduler(seed);
         recorder = new Recorder(scheduler, new Coverage(), null);
         Scenario scenario = drawScenario(scheduler.getRandom().nextInt(minTaskCount, maxTaskCount + 1));
@@ -66,6 +71,7 @@ final class FailoverRun {
                         .orElseThrow());
         bucket.setSettings(process -> new SnapshotSettings(Region.STORE, false, SNAPSHOT_INTERVAL_MS, RETENTION_MS));
         source = new Region(template, workload);
+        topicChange.accept(source.getCluster());
         waitForSnapshots();
     }
 
@@ -139,11 +145,9 @@ final class FailoverRun {
     void startTarget(Consumer<PaymentsWorkload> jobChange) {
         jobChange.accept(workload);
         target = new Region(template, workload);
-        for (int index = target.listMirroredPartitions().size();
-                index < source.listMirroredPartitions().size();
-                index++) {
-            target.getCluster().addPartition(Region.INPUT);
-        }
+        source.listMirroredPartitions().stream()
+                .filter(partition -> partition.partition() >= source.getTaskCount())
+                .forEach(partition -> target.getCluster().addPartition(partition.topic()));
         mirror = new SimulatedMirror(source.getCluster(), target.getCluster());
     }
 

@@ -87,6 +87,10 @@ final class Region {
     boolean runRestore(boolean isSourceStopped, Set<String> acceptedHashes, long crashPauseCount) {
         RecoverProcess process = createProcess();
         process.scheduleCrash(crashPauseCount);
+        return runRestore(process, isSourceStopped, acceptedHashes);
+    }
+
+    boolean runRestore(RecoverProcess process, boolean isSourceStopped, Set<String> acceptedHashes) {
         return process.runCommand(acceptedHashes, recovery -> {
             try {
                 new Restoration(process, recovery, STORE, environment.bucket().connect(null))

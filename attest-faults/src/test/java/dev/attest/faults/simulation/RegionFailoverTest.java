@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -119,6 +120,71 @@ class RegionFailoverTest {
         assertThat(printedLines)
                 .anyMatch(line -> line.endsWith(
                         "a replay of " + replayCount + " records, and " + importCount + " further mirrored results"));
+    }
+
+    private void restoreWithoutResultFormat(String... acceptedHashes) {
+        RecoverProcess process = run.target.createProcess();
+        process.disableResultFormat();
+        assertThat(run.target.runRestore(process, /* isSourceStopped= */ true, Set.of(acceptedHashes)))
+                .isTrue();
+    }
+
+    @Test
+    void jobWithoutResultFormatIsExactIfNoLaterResultIsMirrored() {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.INPUT, 60);
+        run.stopSource();
+        restoreWithoutResultFormat();
+        run.checkTarget();
+    }
+
+    @Test
+    void jobWithoutResultFormatRepeatsLaterResultsAfterAcceptance() {
+        mirrorUpToSnapshot();
+        int resultCount = run.target.readRecords(Region.OUTPUT, 0).size();
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.INPUT, 100);
+        run.mirrorTopic(Region.OUTPUT, 40);
+        run.stopSource();
+        Plan plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreWithoutResultFormat)
+                .getPlan();
+        assertThat(plan.losses()).extracting(Loss::kind).containsExactly(Loss.Kind.REPEATED_RESULTS);
+
+        restoreWithoutResultFormat(plan.computeHash());
+        run.runFor(10_000);
+        var results = new ArrayList<>(run.target.readRecords(Region.OUTPUT, 0));
+        results.subList(resultCount, resultCount + 40).clear();
+        assertThat(PaymentLedger.listNumbers(results))
+                .isEqualTo(PaymentLedger.listNumbers(run.target.readRecords(Region.INPUT, 0)));
+        run.ledger.checkResults(results);
+    }
+
+    @Test
+    void outputThatTasksShareContinuesFromTheSnapshotsAfterAcceptance() {
+        run = new FailoverRun(/* seed= */ 7, 2, 2, cluster -> cluster.addPartition(Region.OUTPUT));
+        run.startTarget();
+        run.sendPayments(run.source, 500);
+        run.runFor(10_000);
+        run.waitForSnapshots();
+        run.waitForSnapshots();
+        run.mirrorAll();
+        run.sendPayments(run.target, 100);
+
+        restoreTasks(expectPlan(Loss.Kind.UNVERIFIED_RESULTS, Loss.Kind.UNVERIFIED_RESULTS)
+                .computeHash());
+        run.runFor(10_000);
+        var results = IntStream.range(0, 3)
+                .boxed()
+                .flatMap(partition -> run.target.readRecords(Region.OUTPUT, partition).stream())
+                .collect(Collectors.toMap(
+                        result -> PaymentLedger.listNumbers(List.of(result)).get(0), result -> result));
+        assertThat(results).hasSize(600);
+        for (int task = 0; task < 2; task++) {
+            run.ledger.checkResults(PaymentLedger.listNumbers(run.target.readRecords(Region.INPUT, task)).stream()
+                    .map(results::get)
+                    .toList());
+        }
     }
 
     private void interleaveProducers() {
