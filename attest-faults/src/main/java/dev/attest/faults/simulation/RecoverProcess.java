@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import org.jspecify.annotations.Nullable;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.History;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** One run of {@code attest recover}: the production actions on the simulated log and disk. While it waits, events run. */
 final class RecoverProcess implements RecoveryEnvironment {

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -27,7 +26,7 @@ public final class SimulatedTransaction {
     /** The records that the cluster's listener has not seen. */
     private List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
 
-    private final Map<ProducerRecord<byte[], byte[]>, ConsumerRecord<byte[], byte[]>> appendedRecords =
+    private final IdentityHashMap<ProducerRecord<byte[], byte[]>, ConsumerRecord<byte[], byte[]>> appendedRecords =
             new IdentityHashMap<>();
 
     private boolean isOpen = true;
