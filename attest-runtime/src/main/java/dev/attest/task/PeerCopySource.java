@@ -34,6 +34,12 @@ final class PeerCopySource {
     /** The bytes that a transfer copies in the time in which a replay applies one byte of changelog. */
     private static final int SPEED_RATIO = 4;
 
+    /**
+     * The fixed time of a transfer, in minimum sizes. The replay pauses meanwhile, and so does a takeover by this copy
+     * (journal/handover.md).
+     */
+    private static final int SETUP_COST_FACTOR = 64;
+
     private record Attempt(CheckpointClient client, CompletableFuture<byte[]> offer, long startMs) {
         boolean isRefused() {
             return offer.isDone() && (offer.isCompletedExceptionally() || offer.join().length == 0);
@@ -152,7 +158,7 @@ final class PeerCopySource {
         }
         // A copy that the log contradicts must halt the task, and not be replaced.
         return follower.isAnchored() && host.hasReached(restoreStartMs + REPLAY_SAMPLE_MS)
-                ? SPEED_RATIO * follower.estimateLagBytes()
+                ? SPEED_RATIO * follower.estimateLagBytes() - SETUP_COST_FACTOR * context.transfers().getMinBytes()
                 : 0;
     }
 
@@ -192,7 +198,7 @@ final class PeerCopySource {
                 transfer = startTransfer(current, follower, host);
             }
             // The changelog must take over before placement takes the copy for a stuck one. An owner's input waits.
-            if (!transfer.poll(context.settings().progressTimeoutMs() / (isOwner ? 10 : 3))) {
+            if (!transfer.poll(context.settings().progressTimeoutMs() / (isOwner ? 10 : 3), isOwner)) {
                 copy.setTransferProgress(transfer.getProgress());
                 return true;
             }

@@ -60,8 +60,13 @@ public final class Transfer implements AutoCloseable {
         lastRenewalMs = lastProgressMs;
     }
 
-    /** Returns whether the manifest is published. {@code timeoutMs} is the longest wait for the source or for Kafka. */
-    public boolean poll(long timeoutMs) {
+    /**
+     * Returns whether the manifest is published.
+     *
+     * @param timeoutMs the longest wait for the source or for Kafka
+     * @param isOwner whether the task waits for this copy, whose verification then yields to no other task
+     */
+    public boolean poll(long timeoutMs, boolean isOwner) {
         long nowMs = scheduling.getNowMs();
         if (step != Step.CHECK_OFFER && stream.getAwaitedRequest() == null) {
             lastProgressMs = nowMs;
@@ -85,7 +90,7 @@ public final class Transfer implements AutoCloseable {
             checkTimeout(timeoutMs);
         }
         if (step == Step.VERIFY) {
-            receiver.setThrottled(client.service().getThrottle().isOverloaded());
+            receiver.setThrottled(!isOwner && client.service().getThrottle().isOverloaded());
             scheduling.scheduleStep(CopyThrottle.POLL_INTERVAL_MS);
         }
         return step == Step.DONE;

@@ -41,6 +41,7 @@ class TransferTest extends LoadedFleetTestBase {
     private long sourceBytesPerSecond = UNLIMITED;
     private long writeBufferBytes = 1 << 20;
     private int taskCount = TASK_COUNT;
+    private long minTransferBytes;
     private long receivedBytes;
     private int responseCount;
     private boolean hasStage;
@@ -421,6 +422,20 @@ class TransferTest extends LoadedFleetTestBase {
     @ParameterizedTest
     @ValueSource(ints = {2_000, 600_000})
     void onlyACopyThatIsFarBehindIsReplaced(int absenceMs) {
+        restartTargetAfter(absenceMs, 0);
+
+        assertCopiesAreComplete(absenceMs > 2_000 ? 1 : 0);
+    }
+
+    /** The checkpoint is above the minimum size. */
+    @Test
+    void replayThatEndsWithinTheSetupOfATransferIsNotReplaced() {
+        restartTargetAfter(600_000, 0.25);
+
+        assertCopiesAreComplete(0);
+    }
+
+    private void restartTargetAfter(int absenceMs, double minShareOfSource) {
         taskCount = 1;
         startSource();
         runFor(100_000);
@@ -429,14 +444,13 @@ class TransferTest extends LoadedFleetTestBase {
         killTarget();
         runFor(absenceMs);
         publishedCount = 0;
+        minTransferBytes = (long) (minShareOfSource * getSourceBytes());
         startTarget(UNLIMITED);
         while (getMachine(1).getProcess() == null) {
             runFor(1);
         }
         getMachine(1).getProcess().getConnection().setMaxLatencyMs(100);
         runFor(40_000);
-
-        assertCopiesAreComplete(absenceMs > 2_000 ? 1 : 0);
     }
 
     @Test
@@ -536,7 +550,7 @@ class TransferTest extends LoadedFleetTestBase {
     private void configureMachine(int index, long bytesPerSecond) {
         getMachine(index)
                 .setOnNextStart(process ->
-                        process.configureTransfers(new TransferSettings(bytesPerSecond, 0), this::observeResponse));
+                        process.configureTransfers(new TransferSettings(bytesPerSecond, minTransferBytes), this::observeResponse));
     }
 
     private byte[] observeResponse(PeerService service, byte[] response) {
