@@ -1,5 +1,6 @@
 package dev.attest.worker;
 
+import dev.attest.membership.SpeedReport;
 import dev.attest.audit.PartitionMonitor;
 import dev.attest.audit.TruncationAudit;
 import dev.attest.changelog.CommittedInputSearch;
@@ -71,7 +72,6 @@ final class ControlLoop extends Loop {
     private final RandomGenerator random;
     private final List<TaskLoop> taskLoops;
     private final TaskDispatcher dispatcher;
-    private final OverloadDetector overload = new OverloadDetector();
     private final SpeedMonitor speed;
     private final StallLog stallLog;
     private final QueryRouter queries;
@@ -316,7 +316,7 @@ final class ControlLoop extends Loop {
         }
         stallLog.logChanges(copies, getNowMs());
         speed.recordLoad(copies, longestWaitMs);
-        context.transfers().getThrottle().startPeriod(overload.detectOverload(copies));
+        context.transfers().getThrottle().startPeriod(longestWaitMs >= SpeedReport.MIN_SUSPECT_WAIT_MS);
     }
 
     /** Only a new worker creates lost topics, and runs under their new identity. */
