@@ -1,5 +1,6 @@
 package dev.attest.membership;
 
+import java.util.stream.IntStream;
 import dev.attest.control.WireReader;
 import dev.attest.control.WireWriter;
 import dev.attest.control.WorkerId;
@@ -94,9 +95,20 @@ public record Heartbeat(
 
         /** Returns whether {@code next} differs in more than offsets, counters and durations. */
         boolean hasStateChanged(Details next) {
+            return hasUrgentChange(next)
+                    || SpeedReport.hasStateChanged(speed, next.speed)
+                    || IntStream.range(0, copies.size())
+                            .anyMatch(index -> findStallCause(copies.get(index)) != findStallCause(next.copies.get(index)));
+        }
+
+        /**
+         * Returns whether {@code next} can move a task, and so justifies a further heartbeat. In an overload, the stalls of
+         * all workers change several times a second.
+         */
+        boolean hasUrgentChange(Details next) {
             if (copies.size() != next.copies.size()
                     || !reachability.equals(next.reachability)
-                    || SpeedReport.hasStateChanged(speed, next.speed)) {
+                    || SpeedReport.hasUrgentChange(speed, next.speed)) {
                 return true;
             }
             for (int i = 0; i < copies.size(); i++) {
@@ -107,7 +119,7 @@ public record Heartbeat(
                         || before.isPartitioningUnchecked() != after.isPartitioningUnchecked()
                         || before.isWarmUpPending() != after.isWarmUpPending()
                         || before.isBlocked() != after.isBlocked()
-                        || findStallCause(before) != findStallCause(after)
+                        || (hasMovableStall(before) != hasMovableStall(after) && !reachability.unreachable().isEmpty())
                         || !Objects.equals(before.verdict(), after.verdict())) {
                     return true;
                 }

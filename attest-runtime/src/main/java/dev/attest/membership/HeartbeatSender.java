@@ -68,7 +68,7 @@ public final class HeartbeatSender {
         }
         WorkerReport report = context.report().get();
         Heartbeat.Details details = createDetails(report, election, nowMs);
-        if (sentDetails == null || wasLeaving != report.isLeaving() || sentDetails.hasStateChanged(details)) {
+        if (sentDetails == null || wasLeaving != report.isLeaving() || sentDetails.hasUrgentChange(details)) {
             changeMs = nowMs;
             areDetailsRequested = true;
         }
@@ -113,6 +113,7 @@ public final class HeartbeatSender {
         Heartbeat.Details details = null;
         // The input lag after a change of phase paces further handovers.
         if (areDetailsRequested
+                || (sentDetails != null && sentDetails.hasStateChanged(latest))
                 || nowMs - changeMs < context.timing().detailsIntervalMs()
                 || nowMs - detailsSentMs >= context.timing().detailsIntervalMs()
                 || (latest.speed() != null

@@ -252,11 +252,12 @@ public final class Membership {
                 || getObservedMs() < progressMs) {
             return;
         }
+        long allowanceMs = computeWaitAllowanceMs();
         for (Member member : slowMembers) {
             boolean isShared = slowMembers.stream()
                     .anyMatch(other -> !other.equals(member)
                             && Math.abs(other.getStalledMs() - member.getStalledMs()) < progressMs / 2);
-            if (member.getStalledMs() >= (isShared ? SHARED_STALL_FACTOR : 1) * progressMs + computeWaitAllowanceMs()
+            if (member.getStalledMs() >= (isShared ? SHARED_STALL_FACTOR : 1) * progressMs + allowanceMs
                     && member.markStalled(nowMs)) {
                 changeCount++;
             }

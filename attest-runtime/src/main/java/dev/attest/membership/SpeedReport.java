@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordsPerSecond the rate at which it has processed input in the last second
  */
 public record SpeedReport(Speed speed, boolean isRecent, boolean isBottleneck, long waitMs, long recordsPerSecond) {
-    /** The wait from which a worker measures its speed. */
+    /** The wait from which a worker measures its speed, and pauses its new copies. */
     public static final long MIN_SUSPECT_WAIT_MS = 500;
 
     /** The wait from which a worker is lagging. */
@@ -35,7 +35,14 @@ public record SpeedReport(Speed speed, boolean isRecent, boolean isBottleneck, l
         return isBottleneck || (speed.isSlow() && waitMs >= MIN_SUSPECT_WAIT_MS);
     }
 
-    /** Returns whether the coordinator should learn of {@code next} at once. */
+    /** Returns whether {@code next} starts a comparison or answers one. */
+    static boolean hasUrgentChange(@Nullable SpeedReport previous, @Nullable SpeedReport next) {
+        return next != null
+                && hasStateChanged(previous, next)
+                && (previous == null || next.needsComparison() || (next.isRecent && !previous.isRecent));
+    }
+
+    /** Returns whether {@code next} differs in more than its wait and its rate. */
     static boolean hasStateChanged(@Nullable SpeedReport previous, @Nullable SpeedReport next) {
         return next != null
                 && (previous == null
