@@ -94,4 +94,17 @@ class ManyWorkersTest {
         assertThat(failoverMs).isLessThan(1_300 + application.acquisitionMs);
         assertThat(application.ownerChangeCount).isLessThan(TASK_COUNT * 11 / 10);
     }
+
+    /** They would send 1,400 a second at the configured interval. */
+    @Test
+    void changingStallsDoNotRaiseTheSharedHeartbeatRate() {
+        ModelApplication application = new ModelApplication(1, 280, 0);
+        application.hasPeerNetwork = true;
+        ModelApplication.start(application, 280);
+
+        application.hasChangingStalls = true;
+        application.scheduler.runFor(4_000);
+
+        assertThat(application.heartbeatCount / 4).isLessThan(1_300);
+    }
 }

@@ -56,6 +56,9 @@ final class ModelApplication {
 
     List<Integer> directlyProbedBrokers = List.of();
 
+    /** Whether each copy's stall begins or ends every 200 ms, as in an overload. */
+    boolean hasChangingStalls;
+
     boolean hasPeerNetwork;
     int heartbeatCount;
 

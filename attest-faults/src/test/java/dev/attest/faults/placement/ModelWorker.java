@@ -220,6 +220,9 @@ final class ModelWorker extends Loop {
     }
 
     private Stall findStall(int partition, Copy copy) {
+        if (application.hasChangingStalls && getNowMs() / 200 % 2 == 0) {
+            return new Stall(Stall.Cause.BACKLOG, "", 1_000);
+        }
         Long cutMs =
                 copy.claim == null || cutTimesMs.isEmpty() ? null : cutTimesMs.get(application.getLeader(partition));
         return cutMs == null || getNowMs() - cutMs < STALL_REPORT_MS

@@ -87,19 +87,6 @@ class PeakFailureTest extends EvenLoadTestBase {
                 .allSatisfy(waitMs -> assertThat(waitMs).isCloseTo(40_000, withPercentage(25)));
     }
 
-    /** 1,000 workers share a fixed rate of heartbeats, which an overload must not raise. */
-    @Test
-    void changingStallsCauseNoFurtherHeartbeats() {
-        startLoad(4, 1);
-        long steadyCount = countHeartbeatsFor(10_000);
-        SplittableRandom random = new SplittableRandom(1);
-        routeDelaysMs = route -> route.kind() == Route.Kind.TRANSACTION_COORDINATOR ? 300 + random.nextInt(700) : 0;
-        runFor(10_000);
-
-        assertThat(countHeartbeatsFor(10_000)).isCloseTo(steadyCount, withPercentage(5));
-        assertThat(waits.getLongestWaitMs()).isGreaterThan(2_000);
-    }
-
     @Test
     void scalingOutAndBackAndARollingRestartAddLittleToTheWaits() {
         inputIntervalMs = 300;
@@ -145,13 +132,6 @@ class PeakFailureTest extends EvenLoadTestBase {
         assertThat(fleet.countCopies(partition, PhaseName.RUNNING)).isOne();
         assertThat(others)
                 .allSatisfy(task -> assertThat(waits.getLongestWaitMs(task)).isLessThanOrEqualTo(limitMs));
-    }
-
-    private long countHeartbeatsFor(long durationMs) {
-        var heartbeats = environment.cluster().getPartition(environment.getTopics().getHeartbeat());
-        long startOffset = heartbeats.getOffsets().end();
-        runFor(durationMs);
-        return heartbeats.getOffsets().end() - startOffset;
     }
 
     private void limitAddedWait() {

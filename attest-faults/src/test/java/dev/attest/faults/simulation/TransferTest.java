@@ -430,7 +430,7 @@ class TransferTest extends LoadedFleetTestBase {
     /** The checkpoint is above the minimum size. */
     @Test
     void replayThatEndsWithinTheSetupOfATransferIsNotReplaced() {
-        restartTargetAfter(600_000, 0.25);
+        restartTargetAfter(120_000, 0.25);
 
         assertCopiesAreComplete(0);
     }
