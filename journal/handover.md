@@ -118,6 +118,14 @@ Four one-core workers, 48 tasks and 40,000 events/s with Zipf 1 were restarted i
 
 A standby that cannot reach its changelog's leader still claims. The task then moves back as after any cut.
 
+## A restarted worker as successor
+
+At 400,000 events/s, a kill 28 s after another worker's restart stalled for 7.3 s, on a host that took a tenth of the CPU time. The restarted worker claimed the tasks only 6 s after the kill. That run's log was not kept, so the cause is inferred from the code and from a smaller run.
+
+With 26 copies that lacked 15 s of 40,000 events/s, a new JVM on one core had replayed 20 of them 5 s after it joined. The other six had changed to transfers of 1.5 MB, which took 2.5 s each, mostly for handshakes and cold code. Two more transfers were refused, because the replay had passed their checkpoints. A copy neither replays nor claims during a transfer, and a busy source or receiver runs one for a tenth of the time.
+
+A transfer now counts as 64 MiB longer than it is, so a copy replays at least 16 MiB of changelog. An owner's verification no longer yields to the running tasks. That pause also had a detector of its own, from lags and stall causes; it now uses the [wait](slow-workers.md).
+
 ## Not solved
 
 - **25,000 events/s on a slow core, without dry runs.** Between the 5th and the 9th second of a new JVM, the first checkpoints and merges take up to 0.3 of the core, C2 up to 0.6, and a young collection up to 0.14 s. Linux shares the core evenly, so when it ran at half speed the tasks fell behind by up to 0.8 s, well after the move. Lower priorities for those threads need `-XX:ThreadPriorityPolicy=1`, which prints a warning for every user but root.

@@ -16,6 +16,28 @@ Found by reading the request path, in the simulation with long round trips, and 
 | A broker probe had 600 ms, also in the worker's own queue. A standby with a shorter queue "reached" the broker, so a task moved, and the fence ended the session of all the others | In the simulation, a return needed 16 acquisitions for 5 tasks | The timeout follows the other brokers' round trips, and a cut or stall must outlast twice the median wait |
 | Each task logged each cause | 19 of 20 warnings | One warning for each cause |
 
+## Result
+
+The same shape on an idle machine with 32 cores, one run with every result checked and right. The earlier figures are from another day, on which an append took 274 ms; here it took 160 ms. The changes were not timed separately.
+
+| | Before | After |
+| --- | --- | --- |
+| Steady p50; p99 | 2.3; 4.1 s | 1.4; 2.5 s |
+| Longest wait after a kill | 51 s (worst of three: 63 s) | 6.7 s |
+| After a second kill, 28 s after the first worker's restart | | 18.4 s |
+| Acquisitions beyond the first 2,048 | 2,960 for three kills | 887 for two |
+| Warnings | over 20,000 | 183 |
+
+The second kill's tasks went in part to the restarted worker, which had not yet got its own back. [handover.md](handover.md#a-restarted-worker-as-successor) has that case.
+
+## Three times the capacity
+
+Four workers with a quarter of a core each were offered 3.4 times what they processed, for 20 s. They processed 43,800 events/s each (39,700 in the worst 5 s), and no task moved. The median task waited 14.9 s, and the worst 19.1 s.
+
+The simulation showed the same spread: 34 to 51 s where 40 s is even. A task's turn followed its lag, but the input's end is known only from the last fetch. So the lag fell to zero as a batch was processed, and the turn to a quarter, while input kept arriving. With the lag as of that fetch, the waits were 38 to 47 s.
+
+In an overload each stall's cause changes several times a second, and each change sent a heartbeat. In the model, 280 workers then sent 2,440 a second instead of the 1,250 that they share. Such a change now waits for the next regular heartbeat.
+
 ## Options not taken
 
 | Option | Why not |

@@ -56,7 +56,9 @@ The first version had passed every simulation, whose probe has no noise. Its wro
 
 Balancing now pauses during an evacuation, which was run only in the simulation.
 
-**The target of 3 s is missed in these runs,** and has not been measured with a core for each worker. The floor of this design is the wait of 1 s, a measurement of 0.4 s and a handover. The slow owner took 0.6 to 1.8 s to release its claims, which a fence would save, and the saturated receivers needed 1 to 2 s more for their first commit, and several to catch up.
+**The target of 3 s is missed in these runs.** With a core for each of four workers, 25,000 events/s each and a fence of the slow one, `attest bench recovery --faults slow-cpu` gave 2.4 s, and 0.49 s for the return (one run, results checked). Slow reads were not measured there. The floor of this design is the wait of 1 s, a measurement of 0.4 s and a handover. The slow owner took 0.6 to 1.8 s to release its claims, which the fence now saves, and the saturated receivers needed 1 to 2 s more for their first commit, and several to catch up.
+
+Without standbys, all tasks went to the first worker that had measured its speed. A worker is now selected by its load, and measures once it has the copy. On saturated brokers every worker spun every 3 s, so the interval doubles with each normal result, up to 24 s.
 
 ## Not covered
 
