@@ -267,6 +267,10 @@ final class TaskScheduler {
         private long nextStepMs = Long.MIN_VALUE;
         private long replayedBytes;
         private long debtMicros;
+        private long previousLag;
+
+        /** The lag as of the last fetch. It then falls as that batch is processed, however much input has arrived since. */
+        private long fetchedLag;
 
         Entry(TaskScheduler scheduler) {
             this.scheduler = scheduler;
@@ -279,8 +283,10 @@ final class TaskScheduler {
         abstract boolean isRecovering();
 
         final boolean requestProcessing(long inputLag) {
+            fetchedLag = inputLag > previousLag ? inputLag : fetchedLag;
+            previousLag = inputLag;
             Role role = isRecovering() ? Role.RECOVERING : Role.RUNNING;
-            return requestSlice(inputLag < Cursor.MIN_BACKLOG_OFFSETS ? role : Role.BACKLOG, inputLag);
+            return requestSlice(inputLag < Cursor.MIN_BACKLOG_OFFSETS ? role : Role.BACKLOG, fetchedLag);
         }
 
         final boolean requestRestore(boolean isOwner) {
