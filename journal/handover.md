@@ -124,7 +124,7 @@ At 400,000 events/s, a kill 28 s after another worker's restart stalled for 7.3 
 
 With 26 copies that lacked 15 s of 40,000 events/s, a new JVM on one core had replayed 20 of them 5 s after it joined. The other six had changed to transfers of 1.5 MB, which took 2.5 s each, mostly for handshakes and cold code. Two more transfers were refused, because the replay had passed their checkpoints. A copy neither replays nor claims during a transfer, and a busy source or receiver runs one for a tenth of the time.
 
-A transfer now counts as 64 MiB longer than it is, so a copy replays at least 16 MiB of changelog. An owner's verification no longer yields to the running tasks. That pause also had a detector of its own, from lags and stall causes; it now uses the [wait](slow-workers.md).
+A transfer now counts as 64 MiB longer than it is, so a copy replays at least 16 MiB of changelog. All 26 copies were then standbys after 3.9 s instead of 5.5 s (one run each, on a loaded machine). An owner's verification no longer yields to the running tasks. That pause also had a detector of its own, from lags and stall causes; it now uses the [wait](slow-workers.md).
 
 ## Not solved
 
