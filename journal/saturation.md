@@ -14,6 +14,7 @@ Found by reading the request path, in the simulation with long round trips, and 
 | A call that found its connection busy for 200 ms dropped its coordinator, and lost its turn during the new lookup | Reading | The old coordinator stays in use meanwhile |
 | A step of an acquisition had 10 s. The next attempt began with a tombstone, a claim and a barrier, and met the same step | 1,888 repeated claims in that start | Twice the failed attempt's duration |
 | A broker probe had 600 ms, also in the worker's own queue. A standby with a shorter queue "reached" the broker, so a task moved, and the fence ended the session of all the others | In the simulation, a return needed 16 acquisitions for 5 tasks | The timeout follows the other brokers' round trips, and a cut or stall must outlast twice the median wait |
+| An acquisition that had no leader epochs after 500 ms audited its results as after an election | In the simulation, five serial lookups instead of two: 5.0 s against 1.9 s at 1 s each | The wait grows by the time from the claim to the barrier, up to 2 s. Added after the run below |
 | Each task logged each cause | 19 of 20 warnings | One warning for each cause |
 
 ## Result

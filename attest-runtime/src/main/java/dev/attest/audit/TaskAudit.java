@@ -45,6 +45,9 @@ public final class TaskAudit {
     /** An acquisition or a shutdown waits this long for evidence that is unavailable. */
     private static final long WAIT_TIMEOUT_MS = 1_000;
 
+    /** An acquisition waits longer by the time that it has needed up to its barrier, which shows the round trips. */
+    private static final long MAX_ALLOWANCE_MS = 2_000;
+
     /** Of a topic with more partitions, a task tracks only those that it reports on or has written. */
     private static final int MAX_TRACKED_PARTITION_COUNT = 16;
 
@@ -95,6 +98,7 @@ public final class TaskAudit {
     private long changelogEnd;
     private long checkpointPosition = -1;
     private @Nullable CommitPoint auditedCommit;
+    private long acquisitionAllowanceMs;
     private long nextRoundMs;
     private long checkpointEndSum;
     private long renewalMs;
@@ -154,7 +158,9 @@ public final class TaskAudit {
         long commitOffset = last == null ? 0 : last.offset();
         var stated = history.listAuditedEpochs(commitOffset);
         var tail = history.readTransactions(commitOffset);
-        round = fetchEpochs(claimMs)
+        // On slow brokers, a late answer would start an audit that needs several further lookups.
+        acquisitionAllowanceMs = Math.min(scheduling.getNowMs() - claimMs, MAX_ALLOWANCE_MS);
+        round = fetchEpochs(claimMs, acquisitionAllowanceMs)
                 .thenCombine(
                         stated,
                         (isKnown, candidates) -> isKnown
@@ -203,7 +209,7 @@ public final class TaskAudit {
     /** Returns whether the task may run. Throws {@link LogDamageException} if it has lost results. */
     public boolean pollAcquisition() {
         postponeRound();
-        return pollRound(WAIT_TIMEOUT_MS);
+        return pollRound(WAIT_TIMEOUT_MS + acquisitionAllowanceMs);
     }
 
     /** Keeps the first round, which reads the changelog since the last checkpoint, out of a recovery. An election still starts it. */
@@ -213,10 +219,10 @@ public final class TaskAudit {
         }
     }
 
-    /** Updates {@link #epochsByTopic}, and gives whether all leaders have answered within half of {@link #WAIT_TIMEOUT_MS}. */
-    private CompletableFuture<Boolean> fetchEpochs(long minRequestMs) {
+    /** Updates {@link #epochsByTopic}, and gives whether all leaders have answered within half of {@link #WAIT_TIMEOUT_MS} and {@code allowanceMs}. */
+    private CompletableFuture<Boolean> fetchEpochs(long minRequestMs, long allowanceMs) {
         Set<PartitionRange> pending = new HashSet<>(writablePartitions);
-        long deadlineMs = scheduling.getNowMs() + WAIT_TIMEOUT_MS / 2;
+        long deadlineMs = scheduling.getNowMs() + WAIT_TIMEOUT_MS / 2 + allowanceMs;
         var answers = EvidenceReader.runAll(
                 writablePartitions,
                 range -> reader.waitForAttempt(context.monitor().findLeaderEpochs(range, minRequestMs))
@@ -319,7 +325,7 @@ public final class TaskAudit {
 
     private void startRound(long markerDeadlineMs) {
         reader = new EvidenceReader(changelog.log(), scheduling);
-        var currentEpochs = fetchEpochs(scheduling.getNowMs() - TICK_MS);
+        var currentEpochs = fetchEpochs(scheduling.getNowMs() - TICK_MS, /* allowanceMs= */ 0);
         round = outputs.loadHistory(createHistory(barrierOffset)).thenCompose(loaded -> {
             TaskHistory history = createHistory(changelogEnd);
             CommitPoint coveredCommit = lastCommit;

@@ -1,6 +1,5 @@
 package dev.attest.membership;
 
-import java.util.stream.IntStream;
 import dev.attest.control.WireReader;
 import dev.attest.control.WireWriter;
 import dev.attest.control.WorkerId;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +98,8 @@ public record Heartbeat(
             return hasUrgentChange(next)
                     || SpeedReport.hasStateChanged(speed, next.speed)
                     || IntStream.range(0, copies.size())
-                            .anyMatch(index -> findStallCause(copies.get(index)) != findStallCause(next.copies.get(index)));
+                            .anyMatch(index ->
+                                    findStallCause(copies.get(index)) != findStallCause(next.copies.get(index)));
         }
 
         /**
@@ -119,7 +120,8 @@ public record Heartbeat(
                         || before.isPartitioningUnchecked() != after.isPartitioningUnchecked()
                         || before.isWarmUpPending() != after.isWarmUpPending()
                         || before.isBlocked() != after.isBlocked()
-                        || (hasMovableStall(before) != hasMovableStall(after) && !reachability.unreachable().isEmpty())
+                        || (hasMovableStall(before) != hasMovableStall(after)
+                                && !reachability.unreachable().isEmpty())
                         || !Objects.equals(before.verdict(), after.verdict())) {
                     return true;
                 }

@@ -158,7 +158,8 @@ final class PeerCopySource {
         }
         // A copy that the log contradicts must halt the task, and not be replaced.
         return follower.isAnchored() && host.hasReached(restoreStartMs + REPLAY_SAMPLE_MS)
-                ? SPEED_RATIO * follower.estimateLagBytes() - SETUP_COST_FACTOR * context.transfers().getMinBytes()
+                ? SPEED_RATIO * follower.estimateLagBytes()
+                        - SETUP_COST_FACTOR * context.transfers().getMinBytes()
                 : 0;
     }
 

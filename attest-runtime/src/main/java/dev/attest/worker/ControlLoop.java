@@ -1,6 +1,5 @@
 package dev.attest.worker;
 
-import dev.attest.membership.SpeedReport;
 import dev.attest.audit.PartitionMonitor;
 import dev.attest.audit.TruncationAudit;
 import dev.attest.changelog.CommittedInputSearch;
@@ -20,6 +19,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.log.Log;
 import dev.attest.membership.MembershipContext;
 import dev.attest.membership.PeerAgent;
+import dev.attest.membership.SpeedReport;
 import dev.attest.membership.WorkerReport;
 import dev.attest.placement.PlacementActor;
 import dev.attest.program.Program;

@@ -549,8 +549,8 @@ class TransferTest extends LoadedFleetTestBase {
 
     private void configureMachine(int index, long bytesPerSecond) {
         getMachine(index)
-                .setOnNextStart(process ->
-                        process.configureTransfers(new TransferSettings(bytesPerSecond, minTransferBytes), this::observeResponse));
+                .setOnNextStart(process -> process.configureTransfers(
+                        new TransferSettings(bytesPerSecond, minTransferBytes), this::observeResponse));
     }
 
     private byte[] observeResponse(PeerService service, byte[] response) {
