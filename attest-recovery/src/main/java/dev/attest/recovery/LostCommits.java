@@ -290,7 +290,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 .mapToLong(Long::longValue)
                 .reduce(previous == null ? 0 : previous.generation(), Math::max);
         OutputTopics outputs = log.getOutputTopics();
-        if (!outputs.shared().isEmpty() && log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+        if (log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             var unused = log.auditHistory(
                     partition,
                     log.getSource().getOffsets(partition).end(),

@@ -179,15 +179,12 @@ final class PartitionAudit {
                 .thenCompose(offsets -> new LossSearch(
                                 round.history(), partition, offsets.start(), requiresProof, round.restoresMarkers())
                         .findLoss(spans))
-                // Without a checkpoint, only the commits show that their output was recreated, which has a halt of its
-                // own.
-                .thenApply(found -> found.filter(loss -> requiresProof
-                        || !OutputPartitionCounts.hasUsedFormerTopic(
-                                loss.end(),
-                                partition.topic(),
-                                Objects.requireNonNull(
-                                                round.description().topics().get(partition.topic()))
-                                        .id())));
+                // The recreation of an output has a halt of its own, whose recovery has printed those results.
+                .thenApply(found -> found.filter(loss -> !OutputPartitionCounts.hasUsedFormerTopic(
+                        loss.end(),
+                        partition.topic(),
+                        Objects.requireNonNull(round.description().topics().get(partition.topic()))
+                                .id())));
     }
 
     private boolean advanceAnchor(List<Write> writes, PartitionMonitor.State state, long markerEnd) {

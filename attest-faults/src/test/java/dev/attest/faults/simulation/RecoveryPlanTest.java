@@ -494,16 +494,41 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
     }
 
     @Test
+    void unauditedResultsOfAFormerOutputAreNotLostAgainAtAnElection() {
+        processPaymentAndCrash("former");
+        recreateTopic(output.getName().topic());
+        output = environment.getPartition(output.getName().topic(), 0);
+        acceptEveryPlan(Recovery::resumeTasks);
+        processPaymentAndCrash("current");
+        long endOffset = output.getOffsets().end();
+        environment.cluster().append(new ProducerRecord<>(output.getName().topic(), 0, null, new byte[1]));
+        runWorker();
+
+        output.truncateTo(endOffset);
+
+        assertNextTotal(102);
+    }
+
+    @Test
+    void resumeClosesTheAuditOfEarlierTransactions() {
+        processPaymentAndCrash("unaudited");
+        long endOffset = changelog.getOffsets().end();
+        publishHalt();
+
+        runWithCrashes(Recovery::resumeTasks);
+
+        // Otherwise each owner would again find an aborted commit that the recovery has left before the rebuild start.
+        assertThat(changelog.readCommitted(endOffset))
+                .extracting(record -> record.key())
+                .contains("audit".getBytes(UTF_8));
+    }
+
+    @Test
     void rewindDoesNotPassTheRecreationOfTheOutput() {
         recreateTopic(output.getName().topic());
         output = environment.getPartition(output.getName().topic(), 0);
         acceptEveryPlan(Recovery::resumeTasks);
-        appendPayment("lost", 1);
-        machine.setEnabled(true);
-        assertThat(scheduler.runUntil(() -> !readResults(0).isEmpty(), 20_000)).isTrue();
-        machine.setEnabled(false);
-        fleet.crashAll(false);
-        runFor(1_000);
+        processPaymentAndCrash("lost");
         List<String> lost = readResults(0);
         output.truncateTo(0);
 
@@ -673,6 +698,18 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
     private List<String> processPayment(String id, long amountMinor) {
         appendPayment(id, amountMinor);
         return runWorker();
+    }
+
+    /** Ends the worker before it has audited the result. */
+    private void processPaymentAndCrash(String id) {
+        long endOffset = output.getOffsets().end();
+        appendPayment(id, 1);
+        machine.setEnabled(true);
+        assertThat(scheduler.runUntil(() -> !readResults(endOffset).isEmpty(), 20_000))
+                .isTrue();
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
     }
 
     private List<String> readResults(long offset) {
