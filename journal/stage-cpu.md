@@ -48,3 +48,29 @@ The long waits above came from the load: idle, they were 277 and 378 ms. CPU tim
 | 2 | 3.17, 4.86; 3.01, 6.20; 3.09, 4.98 | 3.03, 5.38; 2.38, 4.16; 2.53, 6.34 |
 
 The second round made the unordered job faster, and shows no gain for the ordered one beyond the noise. So the ratio of the medians got worse: from 1.3 and 1.6 to 2.1 for both.
+
+## Roofline
+
+A record of `attest bench stages` has about 75 bytes, and one stage writes and reads it twice. Ordering needs two more things. A header of about 27 bytes on one of the two legs adds 18% to the bytes that are encoded, checksummed and decoded. Merging 8 sorted runs adds three comparisons, about 10 ns. So the floor is near 1.2 times the unordered job, and the target of 1.5 is not excluded by the hardware.
+
+One profiled run of each job (42ddc4fd, a load average of 120, after 6 million records) took 1.85 and 3.75 µs. The shares of the samples divide that as follows.
+
+| µs for each record | Unordered | Ordered | The difference |
+| --- | --- | --- | --- |
+| Compilers | 0.46 | 1.16 | Still busy, with more code to compile |
+| Task thread | 0.65 | 1.31 | Selecting each call 0.25, sorting the stage 0.15, the header and colder records 0.2 |
+| Commit thread | 0.48 | 0.75 | 0.2 is LZ4: the headers make the random payload worth compressing |
+| Others | 0.26 | 0.53 | Periodic work, over a longer run |
+
+Without the compilers the ratio is 1.9. Free selection would give 1.7, and free sorting too 1.6, so no local change reaches the target, and none was made. What could: one header for each run of records with the same time and sender, which needs a new format; and calling a whole run of a stage without a selection for each record.
+
+## A source that waits for a stage
+
+Nexmark's join with a global table ran at 61,000 events/s, and its worker was mostly idle. The source shares an operator with the table's stage, whose watermark follows the highest time that a task has fetched. That was one decoded batch of 128 KiB, so each round of commits released about 1,100 records for each task: 8 tasks × 1,100 / 0.15 s is the measured rate.
+
+Such a source now reads ahead, up to the task's stage buffer, and reports those times before its records wait. In the simulation a backlog of 4,000 records wrote 11 changelog offsets instead of 135 (`SourceReadAheadTest`). The query rose to 367,000 events/s, at 388,000 for each CPU second (single runs on a loaded machine).
+
+| Rejected | Why |
+| --- | --- |
+| Ask the broker for the partition's largest timestamp | It includes aborted and invalid records, so timers could fire at a time that no record has |
+| Let a table's floor follow the brokers' clock | A replay with historical timestamps would never see its later rows |
