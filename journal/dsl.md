@@ -18,10 +18,28 @@
 
 **Joins** keep each record under (key, time, sequence), and a count for each key. The count turns the usual case, no record on the other side, from an empty range scan into a lookup that a filter answers.
 
+A time to live in place of each record's timer was built and removed again. On Nexmark's query 8 it gave 46,100 events for each CPU second (44,200 to 50,900) against 42,600 (42,200 to 49,900), in three alternating runs on a loaded machine. The purge's scans cost what the handlers had, 13% of the samples against 11%. It also kept entries half as long again, and lost a record whose timestamp was over an hour ahead.
+
+**Combining.** Tumbling windows behind `keyBy` become two windows of the same size and grace period, with the stage between them. No record is late at the second, because a handler's record precedes the receiver's handlers of the same time. Hopping windows are left out, since a key that a task sees once would send one partial aggregate for each window. So are merged streams, because the first window's store would join their operators and could close a cycle. Running aggregates emit every update, and cannot be combined.
+
+**Global tables.** The design had one copy for each worker, loaded before its tasks run.
+
+| Option | Verdict |
+| --- | --- |
+| One copy for each worker | No commit covers it, so a replay after a crash can join other rows |
+| Each task reads every partition of the topic | As-of joins without a stage, but a thread's reader has one cursor for each partition, and recovery and the consumer group assume one task for each |
+| The tasks that have a partition broadcast it through a stage (chosen) | Needs only inputs with any partition count and `Partitioning.BROADCAST`, and is exact. It costs one copy for each task, and a watermark's wait for each record |
+
+A forwarded table halts at every compaction gap, because the task that sees the gap does not know which keys other tasks will read.
+
 **Wrong guesses.**
 
 - A join with a table that a stage fills returned nothing in its first directed test. The job had no store that depends on time, so its stage was unordered. The random pipelines hid this, because they order every stage. A table join now orders the job's stages.
 - Late records were expected to behave as in Kafka Streams everywhere. They do for tumbling and hopping windows. With late records, its sliding windows lacked 4 results that the model has, in the first seed that was tried. Its sessions and joins also use entries that have closed but are still stored, which would give a second final result here.
+- An extractor's input with more partitions than tasks failed the random pipelines. Their Kafka timestamps were all equal, so a task read one partition after the other, and the second was late. A task can merge only by Kafka's timestamps, which the manual now says.
+- A forwarded table halted again after the operator had accepted its gap, because the task had committed the gap's range just before the halt. An acceptance now ends the range.
 - Kafka Streams 4.4 throws at the first record of a sliding window with a time difference of 0, so the comparison omits that case.
 
 **Tests.** `DslModelTest` compares each operation and random pipelines with a model that computes whole streams from the definitions. `PipelineSimulationTest` runs those pipelines under faults, `KafkaStreamsComparisonTest` has the peer's test driver, and `DslExamplesIT` kills workers on a real broker.
+
+An independent model tester wrote two jobs from the manual, and ran them on a real broker under kills against a model in Python. The first had an outer join, sessions, hopping and sliding windows, and 16,853 results. The second added a global table of one partition with tombstones, inputs of 7 and 4 partitions and a combined count, and had 12,419. All were exact.

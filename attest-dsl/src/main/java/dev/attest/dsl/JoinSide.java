@@ -6,7 +6,7 @@ import dev.attest.api.Resource;
 import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Timers;
-import java.time.Duration;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,32 +14,38 @@ import java.util.Objects;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 
-/** The stores in which a {@link StreamJoin} keeps the records of one of its inputs. Only an unmatched record of an outer side needs a timer. */
+/** The stores in which a {@link StreamJoin} keeps the records of one of its inputs until their windows close. */
 final class JoinSide<K, V> {
     /** {@code awaitsMatch} says that the record gives a result of its own if its window closes now. */
     record Entry<V>(V value, boolean awaitsMatch) {}
+
+    /** The number of a key's entries, and the sequence number of its next one. */
+    private record KeyState(long entryCount, long nextSequence) {}
+
+    private static final Serde<KeyState> KEY_STATES = Serdes.serdeFrom(
+            (topic, state) -> ByteBuffer.allocate(2 * Long.BYTES)
+                    .putLong(state.entryCount())
+                    .putLong(state.nextSequence())
+                    .array(),
+            (topic, bytes) -> {
+                ByteBuffer input = ByteBuffer.wrap(bytes);
+                return new KeyState(input.getLong(), input.getLong());
+            });
 
     /** Bounds the writes of one timer's call. */
     private static final int MAX_CLOSED_ENTRIES = 256;
 
     private final long delayMs;
     private final KeyValueSpec<TimedKey<K>, Entry<V>> entrySpec;
-
-    /** The sequence number of each key's next entry. It expires with the last entry. */
-    private final KeyValueSpec<K, Long> keySpec;
-
+    private final KeyValueSpec<K, KeyState> keySpec;
     private final TimerSpec<K> timerSpec;
 
     /** A record's window closes {@code delayMs} after its timestamp. */
     JoinSide(Graph graph, String label, String name, Serde<K> keySerde, Serde<V> valueSerde, long delayMs) {
         this.delayMs = delayMs;
-        // It counts from the write, which is at most 1 ms before a valid timestamp.
-        Duration timeToLive = Duration.ofMillis(delayMs + 1);
         entrySpec = graph.addStore(
-                label,
-                () -> new KeyValueSpec<>(
-                        name, TimedKey.createSerde(keySerde), createEntrySerde(valueSerde), timeToLive));
-        keySpec = graph.addStore(label, () -> new KeyValueSpec<>(name + "-keys", keySerde, Serdes.Long(), timeToLive));
+                label, () -> KeyValueSpec.of(name, TimedKey.createSerde(keySerde), createEntrySerde(valueSerde)));
+        keySpec = graph.addStore(label, () -> KeyValueSpec.of(name + "-keys", keySerde, KEY_STATES));
         timerSpec = graph.addStore(label, () -> TimerSpec.of(name + "-timers-" + delayMs, keySerde));
     }
 
@@ -77,36 +83,31 @@ final class JoinSide<K, V> {
 
     /** One task's share of the stores. */
     final class Buffer {
-        private final TaskContext task;
         private final KeyValueStore<TimedKey<K>, Entry<V>> entries;
-        private final KeyValueStore<K, Long> keys;
+        private final KeyValueStore<K, KeyState> keys;
         private final Timers<K> timers;
 
         private Buffer(TaskContext task) {
-            this.task = task;
             entries = task.getKeyValueStore(entrySpec);
             keys = task.getKeyValueStore(keySpec);
             timers = task.getTimers(timerSpec);
         }
 
         void addEntry(K key, long timestampMs, Entry<V> entry) {
-            long sequence = Objects.requireNonNullElse(keys.get(key), 0L);
-            keys.put(key, sequence + 1);
-            entries.put(new TimedKey<>(key, timestampMs, sequence), entry);
-            if (entry.awaitsMatch()) {
-                timers.schedule(key, Math.addExact(timestampMs, delayMs));
-            }
+            KeyState state = Objects.requireNonNullElse(keys.get(key), new KeyState(0, 0));
+            keys.put(key, new KeyState(state.entryCount() + 1, state.nextSequence() + 1));
+            entries.put(new TimedKey<>(key, timestampMs, state.nextSequence()), entry);
+            timers.schedule(key, Math.addExact(timestampMs, delayMs));
         }
 
-        /** Returns the open entries of {@code key} from {@code firstMs} to {@code lastMs}, and notes that they have a match. */
+        /** Returns the entries of {@code key} from {@code firstMs} to {@code lastMs}, and notes that they have a match. */
         List<Map.Entry<TimedKey<K>, Entry<V>>> matchEntries(K key, long firstMs, long lastMs) {
             // A lookup of an absent key costs far less than an empty scan.
             if (keys.get(key) == null) {
                 return List.of();
             }
             List<Map.Entry<TimedKey<K>, Entry<V>>> matches = entries.scan(
-                            TimedKey.createBound(key, Math.max(firstMs, task.getStreamTimeMs() - delayMs + 1)),
-                            TimedKey.createBound(key, lastMs + 1))
+                            TimedKey.createBound(key, firstMs), TimedKey.createBound(key, lastMs + 1))
                     .toList();
             for (Map.Entry<TimedKey<K>, Entry<V>> match : matches) {
                 if (match.getValue().awaitsMatch()) {
@@ -125,10 +126,16 @@ final class JoinSide<K, V> {
                             TimedKey.createBound(key, timeMs - delayMs + 1))
                     .limit(MAX_CLOSED_ENTRIES)
                     .toList();
+            if (closed.isEmpty()) {
+                return List.of();
+            }
             if (closed.size() == MAX_CLOSED_ENTRIES) {
                 timers.schedule(key, timeMs);
             }
             closed.forEach(entry -> entries.delete(entry.getKey().withKey(key)));
+            KeyState state = Objects.requireNonNull(keys.get(key), "a key with entries has no count");
+            long entryCount = state.entryCount() - closed.size();
+            keys.put(key, entryCount == 0 ? null : new KeyState(entryCount, state.nextSequence()));
             return closed.stream().map(Map.Entry::getValue).toList();
         }
     }

@@ -121,12 +121,10 @@ final class StreamJoin<K, V, W, R> {
         return (key, value, timestampMs, headers) -> {
             Graph.requirePart(key, "key", label);
             Graph.requirePart(value, "value", label);
-            // A timer's record can be 1 ms ahead of the time that it sees behind a stage.
-            boolean isValid = timestampMs >= 0 && timestampMs <= task.getWriteTimeMs() + 1;
-            if (!isValid || timestampMs < task.getStreamTimeMs() - graceMs) {
+            if (timestampMs < 0 || timestampMs < task.getStreamTimeMs() - graceMs) {
                 late.accept(key, value, timestampMs, headers);
             }
-            if (!isValid) {
+            if (timestampMs < 0) {
                 return;
             }
 

@@ -144,16 +144,17 @@ class KStreamTest {
     }
 
     @Test
-    void joinRefusesATimestampFarAheadAsLate() {
-        input.sideOutputLateData(OUTPUT)
-                .leftJoin("pairs", builder.stream(OTHER), (left, right) -> left, RANGE)
-                .foreach((key, value) -> {});
+    void joinKeepsARecordThatIsFarAheadUntilItsTime() {
+        input.leftJoin("pairs", builder.stream(OTHER), String::concat, RANGE).to(OUTPUT);
         TestDriver driver = new TestDriver(builder.build());
         long timestampMs = TestDriver.START_TIME.plusSeconds(7_200).toEpochMilli();
-
         driver.send(INPUT, "key", "ahead", timestampMs);
+        driver.processInput();
 
-        assertThat(readLines(driver, OUTPUT)).containsExactly("key=ahead@" + timestampMs);
+        driver.setWallClock(TestDriver.START_TIME.plusSeconds(7_200));
+        driver.send(OTHER, "key", "-match", timestampMs);
+
+        assertThat(readLines(driver, OUTPUT)).containsExactly("key=ahead-match@" + timestampMs);
     }
 
     @Test
