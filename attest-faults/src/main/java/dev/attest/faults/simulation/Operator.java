@@ -84,8 +84,9 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
             return;
         }
         Map<Integer, ControlRecord.Halt> halts = environment.readHalts();
-        List<Integer> tasks = halts.keySet().stream()
-                .filter(task -> halts.get(task).cause() instanceof HaltCause.DifferingReplay)
+        List<Integer> tasks = halts.entrySet().stream()
+                .filter(halt -> halt.getValue().cause() instanceof HaltCause.DifferingReplay)
+                .map(Map.Entry::getKey)
                 .toList();
         if (!tasks.isEmpty()) {
             runCommand(
