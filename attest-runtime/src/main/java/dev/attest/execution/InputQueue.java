@@ -353,6 +353,10 @@ final class InputQueue implements Handover, AutoCloseable {
         return records;
     }
 
+    LookupGate createLookupGate() {
+        return new LookupGate(context);
+    }
+
     KeyPredictor getPredictor() {
         return predictor;
     }

@@ -67,6 +67,7 @@ final class InputRunner<K, V> {
     }
 
     private final SharedProcessor<K, V> processor;
+    private final LookupGate lookups;
 
     /** The offset of the record that user code is called with, or -1. Not volatile, since it changes for each record. */
     private long callOffset = -1;
@@ -100,6 +101,7 @@ final class InputRunner<K, V> {
             SharedProcessor<K, V> processor) {
         this.binding = binding;
         this.processor = processor;
+        lookups = queue.createLookupGate();
         topic = queue.getPartition().topic();
         partition = queue.getPartition().partition();
         this.queue = queue;
@@ -160,6 +162,11 @@ final class InputRunner<K, V> {
                 .orElse(null));
     }
 
+    /** Returns whether the prepared records only wait for their lookups. */
+    boolean isWaitingForLookups() {
+        return lookups.isWaiting();
+    }
+
     /** Makes the next {@link #processFirst} start again at the first record of the queue. */
     void discardPreparedRecords() {
         prepared.clear();
@@ -197,7 +204,9 @@ final class InputRunner<K, V> {
         Processor<K, V> current = getProcessor();
         if (prepared.isEmpty() && (batch == null || !batch.hasNext(queue, current))) {
             prepareGroup(current);
+            lookups.startLookups();
         }
+        lookups.endWait();
         Object outcome = batch == null ? prepared.removeFirst() : callBatch(batch);
         if (outcome == DEFERRED) {
             outcome = tryDeserialize(queue.getFirstIndex());

@@ -24,7 +24,9 @@ final class RecordCalls {
         try {
             isRemoved = input.processFirst();
         } catch (ProcessingException | PendingAnswerException e) {
-            input.discardPreparedRecords();
+            if (e instanceof ProcessingException || !input.isWaitingForLookups()) {
+                input.discardPreparedRecords();
+            }
             throw e;
         } finally {
             scope.getTransaction().predictor = null;

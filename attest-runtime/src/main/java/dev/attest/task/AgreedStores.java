@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Gives an application its stores under their declared names, which an {@link Agreement} maps to the stored ones. */
 final class AgreedStores {
@@ -103,6 +105,11 @@ final class AgreedStores {
         @Override
         public void setSweepBudget(SweepBudget budget) {
             stored.setSweepBudget(budget);
+        }
+
+        @Override
+        public @Nullable CompletableFuture<?> startLookups() {
+            return stored.startLookups();
         }
 
         @Override

@@ -1,6 +1,8 @@
 package dev.attest.store;
 
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Uncommitted writes of one task, on the heap only. It has an open layer and at most one sealed layer, whose
@@ -20,6 +22,13 @@ public interface WriteBuffer extends StateReader {
 
     /** Charges the sweeps of later seals to {@code budget}. */
     void setSweepBudget(SweepBudget budget);
+
+    /**
+     * Follows a series of {@code prefetch} calls, and reads what they need from the files. On a slow disk it does so in the background,
+     * and returns a future, after which the lookups do not wait. They are also right if they come earlier.
+     */
+    @Nullable
+    CompletableFuture<?> startLookups();
 
     /** Returns the heap size of the open layer. */
     long getOpenBytes();

@@ -179,6 +179,13 @@ public final class Simulation {
                 null);
     }
 
+    /** Creates a run of the payments job whose lookups run in the background. */
+    static Simulation createWithSlowLookups(long seed) {
+        Simulation simulation = new Simulation(seed, random -> drawAtLatestLevel(random, 1), Simulation::createPayments, null);
+        simulation.recorder.addInvariant(event -> simulation.fleet.listProcesses().forEach(WorkerProcess::delayLookups));
+        return simulation;
+    }
+
     private static Scenario drawAtLatestLevel(Scheduler random, int minTaskCount) {
         return Stream.generate(() -> Scenario.draw(random, minTaskCount))
                 .filter(drawn -> drawn.damage() == null && drawn.settings().maxFeatureLevel() == FeatureLevel.LATEST)

@@ -323,6 +323,24 @@ final class WorkerProcess {
         });
     }
 
+    /** Makes the disk a slow one from now on, whose lookups another thread runs. */
+    void delayLookups() {
+        if (fileSystem.findLookupExecutor() == null) {
+            List<Runnable> reads = new ArrayList<>();
+            SimulatedThread thread = addThread(environment.scenario().maxJobDelayMs() / 16, () -> {
+                environment.recorder().note("background lookups", name);
+                while (!reads.isEmpty()) {
+                    runJob(reads);
+                }
+                return SimulatedThread.IDLE;
+            });
+            fileSystem.setLookupExecutor(read -> {
+                reads.add(read);
+                thread.wake();
+            });
+        }
+    }
+
     private void addJob(Runnable job) {
         jobs.add(job);
         jobThread.wake();

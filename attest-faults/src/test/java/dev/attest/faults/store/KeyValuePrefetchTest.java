@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreOptions;
+import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.io.Bytes;
 import dev.attest.testkit.simulation.SimulatedDisk;
+import dev.attest.testkit.simulation.SimulatedFileSystem;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +40,68 @@ class KeyValuePrefetchTest {
                 process.drainBackgroundWork();
             }
         }
+    }
+
+    /** Commits, flushes, merges and evictions happen while the lookups run, and some lookups never end. */
+    @Test
+    void backgroundLookupsGiveTheLatestValuesAndMembers() {
+        SimulatedFileSystem fileSystem = new SimulatedDisk(1).mount();
+        List<Runnable> reads = new ArrayList<>();
+        fileSystem.setLookupExecutor(reads::add);
+        int waitCount = 0;
+        try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests().withMemoryBudgetBytes(8 << 10), 1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(ModelState.DEFINITIONS);
+            KeyValueBuffer totals = buffer.getKeyValueStore("totals");
+            WindowedSetBuffer set = buffer.getWindowedSet(ModelState.SET_NAME);
+            for (int round = 0; round < 300; round++) {
+                List<String> keys = random.ints(60, 0, 100 * (1 + round)).mapToObj(index -> "key" + index).toList();
+                keys.forEach(key -> totals.prefetch(ModelState.encode(key)));
+                keys.forEach(key -> set.prefetch(Bytes.EMPTY, ModelState.encode(key)));
+                var completion = buffer.startLookups();
+                boolean isUndisturbed = random.nextBoolean();
+                boolean isReadFirst = isUndisturbed || random.nextBoolean();
+                if (isReadFirst) {
+                    runReads(reads);
+                    assertThat(completion == null || completion.isDone()).isTrue();
+                }
+                if (!isUndisturbed) {
+                    // The key is too far ahead to end the lookups, and the filler evicts it.
+                    writeKey(keys.get(50), totals, set);
+                    totals.put(ModelState.encode("filler"), new byte[4_000]);
+                    StoreLifecycleTest.commit(process.store, buffer);
+                    process.drainBackgroundWork();
+                }
+                if (random.nextInt(4) > 0) {
+                    runReads(reads);
+                }
+                long startCount = fileSystem.getOperationCount();
+                for (String key : keys) {
+                    assertThat(ModelState.decode(totals.get(ModelState.encode(key)))).isEqualTo(expected.get(key));
+                    assertThat(set.contains(Bytes.EMPTY, ModelState.encode(key), 0)).isEqualTo(expected.containsKey(key));
+                    writeKey(key, totals, set);
+                }
+                if (isUndisturbed) {
+                    assertThat(fileSystem.getOperationCount()).isEqualTo(startCount);
+                    waitCount += completion == null ? 0 : 1;
+                }
+                StoreLifecycleTest.commit(process.store, buffer);
+                process.runMaintenance(3);
+            }
+        }
+        assertThat(waitCount).isGreaterThan(100);
+    }
+
+    private void writeKey(String key, KeyValueBuffer totals, WindowedSetBuffer set) {
+        String value = Long.toString(random.nextLong());
+        totals.put(ModelState.encode(key), ModelState.encode(value));
+        if (expected.put(key, value) == null) {
+            set.add(Bytes.EMPTY, ModelState.encode(key), 0);
+        }
+    }
+
+    private static void runReads(List<Runnable> reads) {
+        reads.forEach(Runnable::run);
+        reads.clear();
     }
 
     /** The run has about 160 pages with 1.4 MB in all, of which the budget holds the indexes and few filters. */

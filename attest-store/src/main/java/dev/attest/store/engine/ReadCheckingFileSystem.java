@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -91,6 +92,11 @@ final class ReadCheckingFileSystem implements FileSystem {
     @Override
     public void runReads(int readCount, IntConsumer read) {
         delegate.runReads(readCount, read);
+    }
+
+    @Override
+    public @Nullable Executor findLookupExecutor() {
+        return delegate.findLookupExecutor();
     }
 
     @Override

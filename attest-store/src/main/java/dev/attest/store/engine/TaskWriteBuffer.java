@@ -18,6 +18,7 @@ import dev.attest.store.WriteBuffer;
 import dev.attest.store.commit.CommitEncoder;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.store.commit.TableSection;
+import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.kv.KeyValueTable;
 import dev.attest.store.table.SharedKeys;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +117,20 @@ final class TaskWriteBuffer implements WriteBuffer {
     @Override
     public void setSweepBudget(SweepBudget budget) {
         sweepBudget = budget;
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> startLookups() {
+        CompletableFuture<?> completion = null;
+        for (TaskState.Store store : stores.values()) {
+            BackgroundReads reads = store.table().startLookups();
+            if (reads != null && !reads.getCompletion().isDone()) {
+                completion = completion == null
+                        ? reads.getCompletion()
+                        : CompletableFuture.allOf(completion, reads.getCompletion());
+            }
+        }
+        return completion;
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,11 @@ public interface FileSystem {
         for (int index = 0; index < readCount; index++) {
             read.accept(index);
         }
+    }
+
+    /** Returns the threads for {@link BackgroundReads} while lookups take so long that a task's thread must not wait for them. */
+    default @Nullable Executor findLookupExecutor() {
+        return null;
     }
 
     /** Waits briefly while {@link #runReads} is running, so that a background reader leaves the device to lookups. */

@@ -42,6 +42,7 @@ public final class LocalFileSystem implements FileSystem {
     private static final long READER_PAUSE_NANOS = 2_000_000;
     private static final long YIELD_POLL_NANOS = 1_000_000;
 
+    private final LookupThreads lookups = new LookupThreads();
     private final AtomicInteger runningBatchCount = new AtomicInteger();
 
     /** A batch reserves the device for as long again as it took, because the next one is probably being prepared. */
@@ -57,11 +58,16 @@ public final class LocalFileSystem implements FileSystem {
         long startNanos = System.nanoTime();
         runningBatchCount.incrementAndGet();
         try {
-            ParallelReads.runReads(readCount, read, READ_THREADS, System::nanoTime);
+            ParallelReads.runReads(readCount, index -> lookups.runLookup(() -> read.accept(index)), READ_THREADS, System::nanoTime);
         } finally {
             reservedUntilNanos.accumulateAndGet(2 * System.nanoTime() - startNanos, Math::max);
             runningBatchCount.decrementAndGet();
         }
+    }
+
+    @Override
+    public @Nullable Executor findLookupExecutor() {
+        return lookups.isDiskSlow() ? lookups : null;
     }
 
     @Override

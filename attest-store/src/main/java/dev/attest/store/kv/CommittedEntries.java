@@ -96,12 +96,11 @@ final class CommittedEntries implements KeyValueReader {
         int chunkSize = Math.min(APPLY_CHUNK_SIZE, input.getRemaining() / 2 + 1);
         long[] keyHashes = new long[chunkSize];
         long[] addresses = new long[chunkSize];
-        int[] missingPositions = new int[chunkSize];
         int[] hintIndexes = new int[chunkSize];
         while (input.getRemaining() > 0) {
             int start = input.getPosition();
             int count = hashKeys(input, keyHashes);
-            index.loadVersions(keyHashes, 0, count, addresses, missingPositions, hintIndexes);
+            index.loadVersions(keyHashes, count, addresses, hintIndexes);
             input.setRange(start, input.getPosition() + input.getRemaining());
             for (int position = 0; position < count; position++) {
                 applyEntry(input, keyHashes[position], hintIndexes[position]);
@@ -142,6 +141,11 @@ final class CommittedEntries implements KeyValueReader {
     /** Applies the sealed layer, which ends at {@code sealedEnd}. */
     void commitVersions(long sealedEnd) {
         committedEnd = sealedEnd;
+    }
+
+    /** Changes only when a flush is installed, so the runs' values for keys that are not in memory hold until then. */
+    long getFlushedEnd() {
+        return flushedEnd;
     }
 
     long getCommittedEnd() {

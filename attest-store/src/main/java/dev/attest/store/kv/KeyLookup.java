@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The search for one key in the runs. It changes no reader, so the searches of a batch can run on several threads. */
+/** The search for one key in the runs. Once created, it uses no reader, so it can run on any thread. */
 final class KeyLookup {
     /** Bounds the memory of a batch. A longer chunk has a large value. */
     private static final int MAX_CHUNK_BYTES = 2 * BlockFile.PAYLOAD_BYTES;
@@ -15,10 +15,23 @@ final class KeyLookup {
     private static final ThreadLocal<byte[]> BLOCKS =
             ThreadLocal.withInitial(() -> new byte[4 * BlockFile.BLOCK_BYTES]);
 
+    /** The search of one run. {@code page} is null until it is in memory. */
+    private static final class Step {
+        final RunReader reader;
+        final int pageIndex;
+        Run.@Nullable Page page;
+        boolean isPageOffered;
+
+        Step(RunReader reader, int pageIndex, Run.@Nullable Page page) {
+            this.reader = reader;
+            this.pageIndex = pageIndex;
+            this.page = page;
+        }
+    }
+
     final byte[] key;
     private final long keyHash;
-    private final List<RunReader> readers;
-    private final List<Runnable> pageOffers = new ArrayList<>(0);
+    private final List<Step> steps = new ArrayList<>(2);
     private boolean isDecided;
     private byte @Nullable [] value;
 
@@ -26,19 +39,33 @@ final class KeyLookup {
     KeyLookup(byte[] key, long keyHash, List<RunReader> readers) {
         this.key = key;
         this.keyHash = keyHash;
-        this.readers = readers;
+        for (RunReader reader : readers) {
+            int pageIndex = reader.getRun().getTopIndex().findPart(key);
+            Step step = new Step(reader, pageIndex, reader.getPageInMemory(pageIndex));
+            step.isPageOffered = step.page == null && reader.getCache().canGrow(pageIndex);
+            if (step.page == null || step.page.mayContain(keyHash)) {
+                steps.add(step);
+            }
+        }
+    }
+
+    /** Returns false if filters in memory prove that the key is absent. */
+    boolean needsRead() {
+        return !steps.isEmpty();
     }
 
     void searchRuns() {
         byte[] buffer = BLOCKS.get();
-        for (RunReader reader : readers) {
-            Run.Page page = findPage(reader, buffer);
+        for (Step step : steps) {
+            Run run = step.reader.getRun();
+            Run.Page page = step.page != null ? step.page : run.readPage(step.pageIndex, buffer);
+            step.page = step.isPageOffered ? page : null;
             if (page.mayContain(keyHash)) {
                 int chunkIndex = page.chunks().findPart(key);
                 if (page.chunks().getLength(chunkIndex) > MAX_CHUNK_BYTES) {
                     return;
                 }
-                if (searchChunk(page.chunks().readPart(reader.getRun().getFile(), chunkIndex, buffer))) {
+                if (searchChunk(page.chunks().readPart(run.getFile(), chunkIndex, buffer))) {
                     break;
                 }
             }
@@ -56,22 +83,13 @@ final class KeyLookup {
         return value;
     }
 
-    /** Offers the pages that the search has read to their caches. Must not overlap with any search. */
-    void offerPages() {
-        pageOffers.forEach(Runnable::run);
-    }
-
-    private Run.Page findPage(RunReader reader, byte[] buffer) {
-        int pageIndex = reader.getRun().getTopIndex().findPart(key);
-        Run.Page cached = reader.getPageInMemory(pageIndex);
-        if (cached != null) {
-            return cached;
+    /** Offers the pages that the search has read to the caches of those runs that are still among {@code readers}. */
+    void offerPages(List<RunReader> readers) {
+        for (Step step : steps) {
+            if (step.isPageOffered && step.page instanceof Run.ParsedPage page && readers.contains(step.reader)) {
+                step.reader.getCache().offerPage(step.pageIndex, page);
+            }
         }
-        Run.ParsedPage page = reader.getRun().readPage(pageIndex, buffer);
-        if (reader.getCache().canGrow(pageIndex)) {
-            pageOffers.add(() -> reader.getCache().offerPage(pageIndex, page));
-        }
-        return page;
     }
 
     private boolean searchChunk(ByteReader chunk) {

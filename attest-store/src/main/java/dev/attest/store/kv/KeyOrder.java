@@ -194,7 +194,7 @@ final class KeyOrder {
             }
             if (replacedCount > 1) {
                 index.loadVersions(
-                        keyHashes, 0, replacedCount, keyHashes, new int[replacedCount], new int[replacedCount]);
+                        keyHashes, replacedCount, keyHashes, new int[replacedCount]);
             }
         }
     }

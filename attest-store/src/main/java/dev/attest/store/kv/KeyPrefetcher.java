@@ -18,12 +18,6 @@ final class KeyPrefetcher {
 
     private static final int MAX_KEY_BYTES = 256 << 10;
 
-    /** Fewer reads than this never overlap. */
-    private static final int MIN_BATCH_SIZE = 4;
-
-    /** With this many keys of a chunk missing, a longer batch of reads saves more than the CPU cache does. */
-    private static final int DISK_BOUND_MISSING_COUNT = CHUNK_SIZE / 4;
-
     /** The announced keys that a lookup can skip. */
     private static final int MAX_SKIPPED_COUNT = 32;
 
@@ -34,12 +28,13 @@ final class KeyPrefetcher {
     private int[] offsets = {0};
     private long[] keyHashes = {};
 
-    /** For each loaded key, the slot of the index at which its search has ended. */
+    /** For each searched key, the slot of the index at which its search has ended. */
     private int[] slots = {};
 
     private int keyCount;
     private int expectedKeyCount = 4;
     private int nextPosition;
+    private int searchedCount;
     private int loadedCount;
     private boolean hasLookups;
 
@@ -66,6 +61,7 @@ final class KeyPrefetcher {
         keys.truncate(0);
         keyCount = 0;
         nextPosition = 0;
+        searchedCount = 0;
         loadedCount = 0;
         hasLookups = false;
     }
@@ -77,7 +73,7 @@ final class KeyPrefetcher {
         }
         offsets = Arrays.copyOf(offsets, capacity + 1);
         keyHashes = Arrays.copyOf(keyHashes, capacity);
-        slots = new int[capacity];
+        slots = Arrays.copyOf(slots, capacity);
     }
 
     /** Frees the memory unless a lookup is expected, so that an idle task keeps none. */
@@ -119,21 +115,39 @@ final class KeyPrefetcher {
         return position < loadedCount;
     }
 
-    /** Loads the keys from {@code position} on. Returns those that are not in memory and are worth reading together; usually none. */
-    List<byte[]> loadChunks(int position) {
+    /** Returns whether keys were announced since the last lookup and the last {@link #listMissingKeys}. */
+    boolean hasNewKeys() {
+        return !hasLookups && searchedCount < keyCount;
+    }
+
+    /** Returns the announced keys that are not in memory, and nearly all of those. */
+    List<byte[]> listMissingKeys() {
         List<byte[]> missingKeys = new ArrayList<>();
-        loadedCount = position;
-        int missingCount;
-        do {
-            int start = loadedCount;
-            loadedCount = Math.min(keyCount, start + CHUNK_SIZE);
-            missingCount = index.loadVersions(keyHashes, start, loadedCount, addresses, missingPositions, slots);
+        for (int start = searchedCount; start < keyCount; start += CHUNK_SIZE) {
+            int missingCount = index.findSlots(keyHashes, start, Math.min(keyCount, start + CHUNK_SIZE), missingPositions, slots);
             for (int missing = 0; missing < missingCount; missing++) {
-                int missingPosition = missingPositions[missing];
-                missingKeys.add(
-                        Arrays.copyOfRange(keys.getArray(), offsets[missingPosition], offsets[missingPosition + 1]));
+                int position = missingPositions[missing];
+                missingKeys.add(Arrays.copyOfRange(keys.getArray(), offsets[position], offsets[position + 1]));
             }
-        } while (missingCount >= DISK_BOUND_MISSING_COUNT);
-        return missingKeys.size() >= MIN_BATCH_SIZE ? missingKeys : List.of();
+        }
+        searchedCount = keyCount;
+        return missingKeys;
+    }
+
+    /** Makes the next {@link #listMissingKeys} cover the keys from {@code position} on again. */
+    void forgetSearch(int position) {
+        searchedCount = position;
+        loadedCount = position;
+    }
+
+    /** Returns whether {@link #listMissingKeys} has covered {@code position}. */
+    boolean isSearched(int position) {
+        return position < searchedCount;
+    }
+
+    /** Loads the versions of some keys from {@code position} on, which {@link #isSearched}. */
+    void loadChunk(int position) {
+        loadedCount = Math.min(searchedCount, position + CHUNK_SIZE);
+        index.loadSlotVersions(slots, position, loadedCount, addresses);
     }
 }

@@ -6,6 +6,7 @@ import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
+import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -258,6 +259,11 @@ public final class KeyValueTable implements Table {
     @Override
     public long getOpenBytes() {
         return getLayers().getOpenBytes();
+    }
+
+    @Override
+    public @Nullable BackgroundReads startLookups() {
+        return getLayers().startLookups();
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +120,13 @@ final class RunList {
      * large value, and those in the chunk of their predecessor.
      */
     void findValues(List<byte[]> keys, BiConsumer<byte[], byte @Nullable []> consumer) {
+        List<KeyLookup> lookups =
+                findLookupExecutor() == null ? selectLookups(keys, consumer) : prepareLookups(keys, consumer);
+        fileSystem.runReads(lookups.size(), index -> lookups.get(index).searchRuns());
+        finishLookups(lookups, consumer);
+    }
+
+    private List<KeyLookup> selectLookups(List<byte[]> keys, BiConsumer<byte[], byte @Nullable []> consumer) {
         List<KeyLookup> lookups = new ArrayList<>();
         int lastRunIndex = -1;
         long lastLocation = RunReader.ABSENT;
@@ -137,9 +145,33 @@ final class RunList {
                 lastLocation = location;
             }
         }
-        fileSystem.runReads(lookups.size(), index -> lookups.get(index).searchRuns());
+        return lookups;
+    }
+
+    /** See {@link FileSystem#findLookupExecutor}. */
+    @Nullable
+    Executor findLookupExecutor() {
+        return readers.isEmpty() ? null : fileSystem.findLookupExecutor();
+    }
+
+    /** Like {@link #selectLookups}, for a slow disk: it leaves every read to the result, and omits no key. */
+    List<KeyLookup> prepareLookups(List<byte[]> keys, BiConsumer<byte[], byte @Nullable []> consumer) {
+        List<KeyLookup> lookups = new ArrayList<>();
+        for (byte[] key : keys) {
+            KeyLookup lookup = new KeyLookup(key, Entries.hashKey(key), readers);
+            if (lookup.needsRead()) {
+                lookups.add(lookup);
+            } else {
+                consumer.accept(key, null);
+            }
+        }
+        return lookups;
+    }
+
+    /** Follows the searches of {@code lookups}. */
+    void finishLookups(List<KeyLookup> lookups, BiConsumer<byte[], byte @Nullable []> consumer) {
         for (KeyLookup lookup : lookups) {
-            lookup.offerPages();
+            lookup.offerPages(readers);
             if (lookup.isDecided()) {
                 consumer.accept(lookup.key, lookup.getValue());
             }

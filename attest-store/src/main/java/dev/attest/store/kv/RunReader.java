@@ -21,6 +21,7 @@ final class RunReader extends EntryCursor {
     private static final int MIN_PAGES_FOR_PARALLEL_LOAD = 128;
 
     private static final int MAX_KEPT_BUFFER_BYTES = 2 * BlockFile.BLOCK_BYTES;
+    private static final int READ_AHEAD_DIVISOR = 4;
     private static final int MAX_READ_AHEAD_BYTES = 15 * BlockFile.PAYLOAD_BYTES;
 
     private final Run run;
@@ -102,7 +103,13 @@ final class RunReader extends EntryCursor {
         if (budget != null && chunkCache == null && !budget.isExhausted()) {
             chunkCache = new ChunkCache(run, budget);
         }
-        return budget != null && chunkCache != null && chunkCache.trySeek(key) ? chunkCache : seek(key);
+        if (budget != null && chunkCache != null && chunkCache.trySeek(key)) {
+            return chunkCache;
+        }
+        seek(key);
+        // A sweep that leaves its first chunk reads many more.
+        scannedBytes = budget == null ? READ_AHEAD_DIVISOR * MAX_READ_AHEAD_BYTES : scannedBytes;
+        return this;
     }
 
     void releaseChunks() {
@@ -207,7 +214,7 @@ final class RunReader extends EntryCursor {
 
     /** Reads ahead by a quarter of what the scan has read since its seek. */
     private void readWindow(long position, int chunkLength) {
-        long aheadBytes = Math.min(MAX_READ_AHEAD_BYTES, scannedBytes / 4);
+        long aheadBytes = Math.min(MAX_READ_AHEAD_BYTES, scannedBytes / READ_AHEAD_DIVISOR);
         int length =
                 (int) Math.max(chunkLength, Math.min(aheadBytes, run.getFile().getLength() - position));
         // A buffer that grew for a large value is not kept.

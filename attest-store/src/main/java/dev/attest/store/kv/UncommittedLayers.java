@@ -4,11 +4,13 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.ScanPage;
+import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     private static final int MAX_SMALL_VALUE_BYTES = 256;
 
+    /** Fewer reads than this never overlap. */
+    private static final int MIN_BATCH_SIZE = 4;
+
+    /** Searches of the runs as of {@code flushedEnd}. */
+    private record BackgroundLookups(List<KeyLookup> lookups, BackgroundReads reads, long flushedEnd) {}
+
     private final CommittedEntries committed;
     private final VersionLog log;
     private final KeyPrefetcher prefetcher;
@@ -32,6 +40,10 @@ final class UncommittedLayers implements KeyValueBuffer {
     private SweepState openState;
 
     private boolean isDropped;
+    private @Nullable BackgroundLookups background;
+
+    /** The log's head at the last search for the announced keys. */
+    private long searchedHead;
 
     /** The version of the last access: a put usually follows a get of the same key. */
     private long lastAddress = VersionLog.NONE;
@@ -229,10 +241,16 @@ final class UncommittedLayers implements KeyValueBuffer {
             lastAddress = committed.index.findVersion(key, start, length, lastKeyHash);
         } else {
             if (!prefetcher.isLoaded(position)) {
-                loadBatch(prefetcher.loadChunks(position));
+                loadChunk(position);
             }
             lastKeyHash = prefetcher.getKeyHash(position);
             lastAddress = committed.index.findVersion(key, start, length, lastKeyHash, prefetcher.getSlot(position));
+            if (lastAddress == VersionLog.NONE && log.getHead() != searchedHead) {
+                // An eviction has removed keys that the search found, and each would need a read of its own.
+                prefetcher.forgetSearch(position);
+                loadChunk(position);
+                lastAddress = committed.index.findVersion(key, start, length, lastKeyHash);
+            }
         }
         return lastAddress == VersionLog.NONE
                 ? loadFromRuns(Arrays.copyOfRange(key, start, start + length), isAbsenceCached)
@@ -255,17 +273,64 @@ final class UncommittedLayers implements KeyValueBuffer {
         return value.length <= MAX_SMALL_VALUE_BYTES || getOpenBytes() + value.length <= MAX_CACHING_LAYER_BYTES;
     }
 
-    private void loadBatch(List<byte[]> keys) {
-        if (keys.isEmpty()) {
+    /** See {@link dev.attest.store.WriteBuffer#startLookups}. */
+    @Nullable
+    BackgroundReads startLookups() {
+        if (!prefetcher.hasNewKeys()) {
+            return null;
+        }
+        finishLookups();
+        Executor executor = committed.runs.findLookupExecutor();
+        if (executor == null) {
+            loadMissingKeys();
+            return null;
+        }
+        List<KeyLookup> lookups = committed.runs.prepareLookups(listMissingKeys(), this::offerValue);
+        var reads = new BackgroundReads(lookups.size(), index -> lookups.get(index).searchRuns(), executor);
+        background = new BackgroundLookups(lookups, reads, committed.getFlushedEnd());
+        return reads;
+    }
+
+    private void finishLookups() {
+        BackgroundLookups started = background;
+        background = null;
+        if (started == null) {
             return;
         }
-        committed.runs.findValues(keys, (key, value) -> {
-            long keyHash = Entries.hashKey(key);
-            // A version in memory is at least as new as that of the runs.
-            if (committed.index.findVersion(key, 0, key.length, keyHash) == VersionLog.NONE) {
-                cacheValue(key, keyHash, value);
-            }
-        });
+        // After a flush, a newer version than that of the searched runs can have left the memory.
+        if (started.reads().finishReads() && started.flushedEnd() == committed.getFlushedEnd()) {
+            committed.runs.finishLookups(started.lookups(), this::offerValue);
+        } else {
+            committed.runs.findValues(started.lookups().stream().map(lookup -> lookup.key).toList(), this::offerValue);
+        }
+    }
+
+    private void loadChunk(int position) {
+        finishLookups();
+        if (!prefetcher.isSearched(position)) {
+            loadMissingKeys();
+        }
+        prefetcher.loadChunk(position);
+    }
+
+    private void loadMissingKeys() {
+        List<byte[]> keys = listMissingKeys();
+        if (keys.size() >= MIN_BATCH_SIZE) {
+            committed.runs.findValues(keys, this::offerValue);
+        }
+    }
+
+    private List<byte[]> listMissingKeys() {
+        searchedHead = log.getHead();
+        return prefetcher.listMissingKeys();
+    }
+
+    private void offerValue(byte[] key, byte @Nullable [] value) {
+        long keyHash = Entries.hashKey(key);
+        // A version in memory is at least as new as that of the runs.
+        if (committed.index.findVersion(key, 0, key.length, keyHash) == VersionLog.NONE) {
+            cacheValue(key, keyHash, value);
+        }
     }
 
     /** Adds what the runs hold for {@code key}, which has no version in memory, and returns its address. */

@@ -74,21 +74,26 @@ final class VersionIndex {
         return VersionLog.NONE;
     }
 
+    /** Loads the slots and the versions of the first {@code count} keys into the CPU cache, and sets their {@code hintIndexes}. */
+    void loadVersions(long[] keyHashes, int count, long[] addresses, int[] hintIndexes) {
+        var unused = findSlots(keyHashes, 0, count, new int[count], hintIndexes);
+        loadSlotVersions(hintIndexes, 0, count, addresses);
+    }
+
     /**
-     * Loads the slots and the versions of some keys into the CPU cache. No load or branch of the first
-     * and the last loop depends on a loaded value, so their cache misses overlap.
+     * Searches the slots of some keys. No load or branch of the first loop depends on a loaded value, so its cache misses overlap.
      *
-     * @param addresses is overwritten, and can be {@code keyHashes}
      * @param missingPositions receives the positions in {@code keyHashes} of nearly all keys that are not in memory
      * @param hintIndexes receives, at the position of each key, a hint for {@link #findVersion(byte[], int, int, long, int)}
-     * @return the number of those positions
+     * @return the number of missing positions
      */
-    int loadVersions(long[] keyHashes, int from, int to, long[] addresses, int[] missingPositions, int[] hintIndexes) {
+    int findSlots(long[] keyHashes, int from, int to, int[] missingPositions, int[] hintIndexes) {
         long sum = 0;
         for (int position = from; position < to; position++) {
             sum += slots[computeFirstIndex(computeTag(keyHashes[position]))];
         }
-        int foundCount = 0;
+        loadedSum = sum;
+        int missingCount = 0;
         for (int position = from; position < to; position++) {
             long tag = computeTag(keyHashes[position]);
             int index = computeFirstIndex(tag);
@@ -96,20 +101,28 @@ final class VersionIndex {
                 index = computeNextIndex(index);
             }
             hintIndexes[position] = index;
-            if (isLive(getSlot(index))) {
-                addresses[foundCount++] = base + (getSlot(index) & ADDRESS_MASK);
-            } else {
-                missingPositions[position - from - foundCount] = position;
-            }
+            missingPositions[missingCount] = position;
+            missingCount += isLive(getSlot(index)) ? 0 : 1;
         }
-        for (int position = 0; position < foundCount; position++) {
+        return missingCount;
+    }
+
+    /** Loads the versions of some results of {@link #findSlots} into the CPU cache. It overwrites {@code addresses}. */
+    void loadSlotVersions(int[] hintIndexes, int from, int to, long[] addresses) {
+        int count = 0;
+        for (int position = from; position < to; position++) {
+            long slot = getSlot(hintIndexes[position] & (slots.length - 1));
+            addresses[count] = base + (slot & ADDRESS_MASK);
+            count += isLive(slot) ? 1 : 0;
+        }
+        long sum = 0;
+        for (int position = 0; position < count; position++) {
             sum += log.loadVersionStart(addresses[position]);
         }
-        for (int position = 0; position < foundCount; position++) {
+        for (int position = 0; position < count; position++) {
             sum += log.loadVersionEnd(addresses[position]);
         }
         loadedSum = sum;
-        return to - from - foundCount;
     }
 
     /** Changes the result of {@link #findVersion} from {@code current} to {@code next}; either can be none. */

@@ -38,6 +38,7 @@ final class Run {
     private final MemoryAccount memory;
     private final Object filterLock = new Object();
     private @Nullable CollisionSearch collisionSearch;
+    private boolean isReleased;
     private volatile @Nullable RunIndex index;
     private final AtomicReference<@Nullable BloomFilter> filter;
 
@@ -200,6 +201,7 @@ final class Run {
 
     /** Frees the filter and the index. */
     synchronized void releaseMemory() {
+        isReleased = true;
         replaceFilter(null);
         RunIndex current = index;
         index = null;
@@ -253,6 +255,9 @@ final class Run {
     private synchronized RunIndex readIndex() {
         RunIndex current = index;
         if (current == null) {
+            if (isReleased) {
+                throw new IllegalStateException(file.getReference().getFileName() + " was replaced during a lookup");
+            }
             current = new RunIndex(file, layout, memory);
             index = current;
         }

@@ -5,7 +5,6 @@ import dev.attest.store.StoreOptions;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
-import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.JobContext;
 import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.TableJob;
@@ -297,8 +296,8 @@ final class RunSet {
         return null;
     }
 
-    /** Raises the timestamps of the pairs from index {@code from} up to {@code to}. */
-    void findTimestamps(PairBatch pairs, int from, int to, FileSystem fileSystem) {
+    /** Returns the lookup of the pairs from index {@code from} up to {@code to}. */
+    RunProbe prepareProbe(PairBatch pairs, int from, int to) {
         boolean isAllocationUpdated = false;
         for (Run run : runs) {
             // Reading a small filter whole costs less than reading one block of it for each pair.
@@ -312,7 +311,7 @@ final class RunSet {
                 run.loadFilter(filters.getWordCount(run), () -> {});
             }
         }
-        RunProbe.findTimestamps(runs, combined, pairs, from, to, fileSystem);
+        return new RunProbe(runs, combined, pairs, from, to);
     }
 
     private void setRuns(List<Run> next) {

@@ -3,10 +3,13 @@ package dev.attest.store.set;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.WindowedSetBuffer;
+import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.table.TableCommit;
 import java.util.Iterator;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Access to the uncommitted layers of a windowed set, and the batch of announced lookups. */
 final class SetBuffer implements WindowedSetBuffer {
@@ -23,6 +26,9 @@ final class SetBuffer implements WindowedSetBuffer {
     /** Gives buckets of about an hour, so that an import of several years does not create millions of them. */
     private static final long MAX_UNFILLED_SPAN_SECONDS = 4 * 86_400;
 
+    /** The probe of the first {@code pairCount} announced pairs. */
+    private record BackgroundProbe(RunProbe probe, BackgroundReads reads, int pairCount) {}
+
     private final SetTable table;
     private final long windowSeconds;
     private final PairBatch unannounced;
@@ -37,6 +43,7 @@ final class SetBuffer implements WindowedSetBuffer {
     private int probedCount;
 
     private OptionalLong expiryTimeMs = OptionalLong.empty();
+    private @Nullable BackgroundProbe backgroundProbe;
     private boolean hasLookups;
     private boolean hasAdditions;
     private boolean isDropped;
@@ -80,9 +87,7 @@ final class SetBuffer implements WindowedSetBuffer {
         } else {
             cursor = index + 1;
             if (index >= probedCount) {
-                int probeSize = table.needsCombinedFilter() ? MAX_UNLOADED_PROBE_SIZE : MAX_PROBE_SIZE;
-                probedCount = Math.min(announced.getSize(), index + probeSize);
-                table.findFrozenTimestamps(announced, index, probedCount);
+                probePairs(index);
             }
             if (index % LOAD_CHUNK_SIZE == 0) {
                 memtable.loadPairs(announced, index, Math.min(announced.getSize(), index + LOAD_CHUNK_SIZE));
@@ -130,6 +135,46 @@ final class SetBuffer implements WindowedSetBuffer {
         return !hasAdditions && state.inserted().count() == 0 && state.expiryFloor() == 0;
     }
 
+    /** See {@link dev.attest.store.WriteBuffer#startLookups}. Without {@code executor}, it probes at once. */
+    @Nullable
+    BackgroundReads startLookups(@Nullable Executor executor) {
+        if (hasLookups || probedCount > 0 || backgroundProbe != null || announced.getSize() == 0) {
+            return null;
+        }
+        if (executor == null) {
+            probePairs(0);
+            return null;
+        }
+        int pairCount = Math.min(announced.getSize(), MAX_PROBE_SIZE);
+        RunProbe probe = table.prepareProbe(announced, 0, pairCount);
+        backgroundProbe =
+                new BackgroundProbe(probe, new BackgroundReads(probe.getReadCount(), probe::runRead, executor), pairCount);
+        return backgroundProbe.reads();
+    }
+
+    /** Makes {@link #probedCount} exceed {@code index}. */
+    private void probePairs(int index) {
+        BackgroundProbe background = backgroundProbe;
+        backgroundProbe = null;
+        if (background != null && background.reads().finishReads() && index < background.pairCount()) {
+            background.probe().raiseTimestamps();
+            probedCount = background.pairCount();
+            return;
+        }
+        int probeSize = table.needsCombinedFilter() ? MAX_UNLOADED_PROBE_SIZE : MAX_PROBE_SIZE;
+        int end = Math.min(announced.getSize(), index + probeSize);
+        table.findFrozenTimestamps(announced, index, end);
+        probedCount = end;
+    }
+
+    private void discardProbes() {
+        probedCount = 0;
+        if (backgroundProbe != null) {
+            var unused = backgroundProbe.reads().finishReads();
+            backgroundProbe = null;
+        }
+    }
+
     void setExpiryTimeMs(long timeMs) {
         expiryTimeMs = OptionalLong.of(timeMs);
     }
@@ -137,12 +182,13 @@ final class SetBuffer implements WindowedSetBuffer {
     /** Makes later reads and writes throw. */
     void drop() {
         isDropped = true;
+        discardProbes();
     }
 
     void setMemtable(Memtable successor) {
         memtable = successor;
         // The timestamps of the batch lack the entries of the previous memtable.
-        probedCount = 0;
+        discardProbes();
     }
 
     /**
@@ -216,7 +262,7 @@ final class SetBuffer implements WindowedSetBuffer {
     private void startBatch() {
         announced.clear();
         cursor = 0;
-        probedCount = 0;
+        discardProbes();
         hasLookups = false;
     }
 }

@@ -5,6 +5,7 @@ import dev.attest.store.FormatVersion;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.WindowedSetReader;
+import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -283,6 +284,11 @@ final class SetTable implements WindowedSetTable {
     }
 
     @Override
+    public @Nullable BackgroundReads startLookups() {
+        return getBuffer().startLookups(fileSystem.findLookupExecutor());
+    }
+
+    @Override
     public void discardOpenLayer() {
         memtable.discardOpenLayer();
     }
@@ -354,11 +360,18 @@ final class SetTable implements WindowedSetTable {
 
     /** Sets the timestamps of the pairs from index {@code from} up to {@code to} to their newest ones below the memtable. */
     void findFrozenTimestamps(PairBatch pairs, int from, int to) {
+        RunProbe probe = prepareProbe(pairs, from, to);
+        fileSystem.runReads(probe.getReadCount(), probe::runRead);
+        probe.raiseTimestamps();
+    }
+
+    /** Does the part of {@link #findFrozenTimestamps} that needs no read, and returns the rest. */
+    RunProbe prepareProbe(PairBatch pairs, int from, int to) {
         pairs.resetTimestamps(from, to);
-        runs.findTimestamps(pairs, from, to, fileSystem);
         if (frozenMemtable != null) {
             frozenMemtable.findTimestamps(pairs, from, to);
         }
+        return runs.prepareProbe(pairs, from, to);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
+import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
@@ -65,6 +66,10 @@ public interface Table {
     long getOpenBytes();
 
     void discardOpenLayer();
+
+    /** See {@link dev.attest.store.WriteBuffer#startLookups}. */
+    @Nullable
+    BackgroundReads startLookups();
 
     /**
      * Seals the open layer and appends its section (count, digest, delta and so on) to {@code section}. Called for every

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One process's view of a {@link SimulatedDisk}. After {@link #kill}, operations throw {@link SimulatedCrash}. */
@@ -24,6 +25,7 @@ public final class SimulatedFileSystem implements FileSystem {
     private DiskFault fault = DiskFault.NONE;
     private long operationCount;
     private boolean isKilled;
+    private @Nullable Executor lookupExecutor;
 
     SimulatedFileSystem(SimulatedDisk disk) {
         this.disk = disk;
@@ -41,6 +43,16 @@ public final class SimulatedFileSystem implements FileSystem {
         synchronized (disk) {
             return isKilled;
         }
+    }
+
+    /** Makes this a slow disk, whose lookups {@code executor} runs. */
+    public void setLookupExecutor(Executor executor) {
+        lookupExecutor = executor;
+    }
+
+    @Override
+    public @Nullable Executor findLookupExecutor() {
+        return lookupExecutor;
     }
 
     /** Replaces the current fault. */
