@@ -1,10 +1,14 @@
 package dev.attest.migration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import dev.attest.store.io.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +49,11 @@ final class ExportFile implements Closeable {
     private final List<Field> fields;
     private final List<String> taskValues;
     private final LongAdder rowCount;
-    private @Nullable CsvWriter writer;
+    private final byte[] taskSuffix;
+    private final ByteWriter buffer = new ByteWriter(0);
+    private final StringWriter rowText = new StringWriter();
+    private final CsvWriter rowWriter = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).bufferSize(0).build(rowText);
+    private @Nullable OutputStream output;
     private long fileRowCount;
 
     ExportFile(Path path, List<Field> fields, int partition, int partitionCount, LongAdder rowCount) {
@@ -53,6 +61,7 @@ final class ExportFile implements Closeable {
         this.fields = fields;
         this.rowCount = rowCount;
         taskValues = List.of(Integer.toString(partition), Integer.toString(partitionCount), RowDecoder.EXPORT_VERSION);
+        taskSuffix = ("," + String.join(",", taskValues) + "\n").getBytes(UTF_8);
     }
 
     void writeRow(String... values) {
@@ -60,9 +69,42 @@ final class ExportFile implements Closeable {
         for (int index = 0; index < taskValues.size(); index++) {
             row[values.length + index] = taskValues.get(index);
         }
-        getWriter().writeRecord(row);
-        rowCount.increment();
-        fileRowCount++;
+        beginRow();
+        appendRecord(List.of(row));
+    }
+
+    /** Like {@link #writeRow}. IDs that need no quotes, as nearly all do, are copied without decoding them. */
+    void writeIdRow(byte[] merchant, byte[] paymentId, long timestampMs) {
+        if (!isPlain(merchant) || !isPlain(paymentId)) {
+            writeRow(new String(merchant, UTF_8), new String(paymentId, UTF_8), Long.toString(timestampMs));
+            return;
+        }
+        beginRow();
+        appendBytes(merchant);
+        buffer.writeByte(',');
+        appendBytes(paymentId);
+        buffer.writeByte(',');
+        appendBytes(Long.toString(timestampMs).getBytes(UTF_8));
+        appendBytes(taskSuffix);
+    }
+
+    /** Returns whether all bytes are ASCII characters above the comma, which excludes quotes, white space and comments. */
+    private static boolean isPlain(byte[] value) {
+        int signs = 0;
+        for (byte character : value) {
+            signs |= character - (',' + 1);
+        }
+        return signs >= 0;
+    }
+
+    private void appendRecord(List<String> values) {
+        rowText.getBuffer().setLength(0);
+        rowWriter.writeRecord(values);
+        appendBytes(rowText.toString().getBytes(UTF_8));
+    }
+
+    private void appendBytes(byte[] bytes) {
+        buffer.writeBytes(bytes, 0, bytes.length);
     }
 
     static String formatName(String kind, int partition) {
@@ -75,7 +117,7 @@ final class ExportFile implements Closeable {
 
     /** Call it after {@link #close}. Returns an empty string if there is no row. */
     String computeChecksum() throws IOException {
-        return writer == null ? "" : computeChecksum(path);
+        return output == null ? "" : computeChecksum(path);
     }
 
     long getRowCount() {
@@ -84,24 +126,29 @@ final class ExportFile implements Closeable {
 
     @Override
     public void close() throws IOException {
-        if (writer != null) {
-            writer.close();
+        if (output != null) {
+            try (OutputStream stream = output) {
+                stream.write(buffer.getArray(), 0, buffer.getLength());
+                buffer.truncate(0);
+            }
         }
     }
 
-    private CsvWriter getWriter() {
-        if (writer == null) {
-            try {
-                writer = CsvWriter.builder()
-                        .lineDelimiter(LineDelimiter.LF)
-                        .build(new FastGzipStream(Files.newOutputStream(path)));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+    private void beginRow() {
+        try {
+            if (output == null) {
+                output = new FastGzipStream(Files.newOutputStream(path));
+                appendRecord(Stream.concat(fields.stream(), TASK_FIELDS.stream())
+                        .map(Field::toString)
+                        .toList());
+            } else if (buffer.getLength() >= BUFFER_BYTES) {
+                output.write(buffer.getArray(), 0, buffer.getLength());
+                buffer.truncate(0);
             }
-            writer.writeRecord(Stream.concat(fields.stream(), TASK_FIELDS.stream())
-                    .map(Field::toString)
-                    .toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return writer;
+        rowCount.increment();
+        fileRowCount++;
     }
 }

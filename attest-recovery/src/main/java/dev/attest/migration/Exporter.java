@@ -1,7 +1,5 @@
 package dev.attest.migration;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.attest.api.CommittedState;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.payments.MerchantTotal;
@@ -157,10 +155,7 @@ public final class Exporter {
                 totals) {
             snapshot.visitMembers(idStore, (merchant, paymentId, timestampSeconds) -> {
                 Jobs.checkCancelled();
-                ids.writeRow(
-                        new String(merchant, UTF_8),
-                        new String(paymentId, UTF_8),
-                        Long.toString(1000 * timestampSeconds));
+                ids.writeIdRow(merchant, paymentId, 1000 * timestampSeconds);
             });
             CommittedState state = program.openCommittedState(snapshot.getReader(), commit);
             MerchantTotal.scanTotals(state)
