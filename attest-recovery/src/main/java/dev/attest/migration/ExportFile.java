@@ -52,7 +52,8 @@ final class ExportFile implements Closeable {
     private final byte[] taskSuffix;
     private final ByteWriter buffer = new ByteWriter(0);
     private final StringWriter rowText = new StringWriter();
-    private final CsvWriter rowWriter = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).bufferSize(0).build(rowText);
+    private final CsvWriter rowWriter =
+            CsvWriter.builder().lineDelimiter(LineDelimiter.LF).bufferSize(0).build(rowText);
     private @Nullable OutputStream output;
     private long fileRowCount;
 

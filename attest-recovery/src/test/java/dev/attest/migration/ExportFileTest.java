@@ -21,17 +21,20 @@ class ExportFileTest {
         Path path = directory.resolve("ids.csv.gz");
         StringWriter expected = new StringWriter();
         try (ExportFile file = new ExportFile(path, ExportFile.ID_FIELDS, 3, 8, new LongAdder());
-                CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(expected)) {
+                CsvWriter writer =
+                        CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(expected)) {
             for (char character = 0; character < 4_000; character++) {
                 String merchant = character + "m";
                 String id = "id" + (char) (character / 16);
                 file.writeIdRow(merchant.getBytes(UTF_8), id.getBytes(UTF_8), 1_000L * character);
-                writer.writeRecord(merchant, id, Long.toString(1_000L * character), "3", "8", RowDecoder.EXPORT_VERSION);
+                writer.writeRecord(
+                        merchant, id, Long.toString(1_000L * character), "3", "8", RowDecoder.EXPORT_VERSION);
             }
         }
 
         try (InputStream input = new GZIPInputStream(Files.newInputStream(path))) {
-            assertThat(new String(input.readAllBytes(), UTF_8).split("\n", 2)[1]).isEqualTo(expected.toString());
+            assertThat(new String(input.readAllBytes(), UTF_8).split("\n", 2)[1])
+                    .isEqualTo(expected.toString());
         }
     }
 }

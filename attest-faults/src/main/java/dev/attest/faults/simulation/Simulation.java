@@ -181,8 +181,10 @@ public final class Simulation {
 
     /** Creates a run of the payments job whose lookups run in the background. */
     static Simulation createWithSlowLookups(long seed) {
-        Simulation simulation = new Simulation(seed, random -> drawAtLatestLevel(random, 1), Simulation::createPayments, null);
-        simulation.recorder.addInvariant(event -> simulation.fleet.listProcesses().forEach(WorkerProcess::delayLookups));
+        Simulation simulation =
+                new Simulation(seed, random -> drawAtLatestLevel(random, 1), Simulation::createPayments, null);
+        simulation.recorder.addInvariant(
+                event -> simulation.fleet.listProcesses().forEach(WorkerProcess::delayLookups));
         return simulation;
     }
 

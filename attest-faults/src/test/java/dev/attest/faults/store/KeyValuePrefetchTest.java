@@ -49,12 +49,15 @@ class KeyValuePrefetchTest {
         List<Runnable> reads = new ArrayList<>();
         fileSystem.setLookupExecutor(reads::add);
         int waitCount = 0;
-        try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests().withMemoryBudgetBytes(8 << 10), 1)) {
+        try (StoreProcess process =
+                new StoreProcess(fileSystem, StoreOptions.forTests().withMemoryBudgetBytes(8 << 10), 1)) {
             WriteBuffer buffer = process.store.openWriteBuffer(ModelState.DEFINITIONS);
             KeyValueBuffer totals = buffer.getKeyValueStore("totals");
             WindowedSetBuffer set = buffer.getWindowedSet(ModelState.SET_NAME);
             for (int round = 0; round < 300; round++) {
-                List<String> keys = random.ints(60, 0, 100 * (1 + round)).mapToObj(index -> "key" + index).toList();
+                List<String> keys = random.ints(60, 0, 100 * (1 + round))
+                        .mapToObj(index -> "key" + index)
+                        .toList();
                 keys.forEach(key -> totals.prefetch(ModelState.encode(key)));
                 keys.forEach(key -> set.prefetch(Bytes.EMPTY, ModelState.encode(key)));
                 var completion = buffer.startLookups();
@@ -76,8 +79,10 @@ class KeyValuePrefetchTest {
                 }
                 long startCount = fileSystem.getOperationCount();
                 for (String key : keys) {
-                    assertThat(ModelState.decode(totals.get(ModelState.encode(key)))).isEqualTo(expected.get(key));
-                    assertThat(set.contains(Bytes.EMPTY, ModelState.encode(key), 0)).isEqualTo(expected.containsKey(key));
+                    assertThat(ModelState.decode(totals.get(ModelState.encode(key))))
+                            .isEqualTo(expected.get(key));
+                    assertThat(set.contains(Bytes.EMPTY, ModelState.encode(key), 0))
+                            .isEqualTo(expected.containsKey(key));
                     writeKey(key, totals, set);
                 }
                 if (isUndisturbed) {

@@ -58,7 +58,8 @@ public final class LocalFileSystem implements FileSystem {
         long startNanos = System.nanoTime();
         runningBatchCount.incrementAndGet();
         try {
-            ParallelReads.runReads(readCount, index -> lookups.runLookup(() -> read.accept(index)), READ_THREADS, System::nanoTime);
+            ParallelReads.runReads(
+                    readCount, index -> lookups.runLookup(() -> read.accept(index)), READ_THREADS, System::nanoTime);
         } finally {
             reservedUntilNanos.accumulateAndGet(2 * System.nanoTime() - startNanos, Math::max);
             runningBatchCount.decrementAndGet();

@@ -19,8 +19,8 @@ final class LookupThreads implements Executor {
     private static final int SMOOTHING_DIVISOR = 64;
 
     /** Threads start on demand and end after a minute without work. */
-    private final ThreadPoolExecutor threads =
-            new ThreadPoolExecutor(THREAD_COUNT, THREAD_COUNT, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), task -> {
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            THREAD_COUNT, THREAD_COUNT, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), task -> {
                 Thread thread = new Thread(task, "attest-read");
                 thread.setDaemon(true);
                 return thread;

@@ -193,8 +193,7 @@ final class KeyOrder {
                 }
             }
             if (replacedCount > 1) {
-                index.loadVersions(
-                        keyHashes, replacedCount, keyHashes, new int[replacedCount]);
+                index.loadVersions(keyHashes, replacedCount, keyHashes, new int[replacedCount]);
             }
         }
     }

@@ -124,7 +124,8 @@ final class KeyPrefetcher {
     List<byte[]> listMissingKeys() {
         List<byte[]> missingKeys = new ArrayList<>();
         for (int start = searchedCount; start < keyCount; start += CHUNK_SIZE) {
-            int missingCount = index.findSlots(keyHashes, start, Math.min(keyCount, start + CHUNK_SIZE), missingPositions, slots);
+            int missingCount =
+                    index.findSlots(keyHashes, start, Math.min(keyCount, start + CHUNK_SIZE), missingPositions, slots);
             for (int missing = 0; missing < missingCount; missing++) {
                 int position = missingPositions[missing];
                 missingKeys.add(Arrays.copyOfRange(keys.getArray(), offsets[position], offsets[position + 1]));

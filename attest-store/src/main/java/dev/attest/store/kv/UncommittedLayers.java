@@ -286,7 +286,8 @@ final class UncommittedLayers implements KeyValueBuffer {
             return null;
         }
         List<KeyLookup> lookups = committed.runs.prepareLookups(listMissingKeys(), this::offerValue);
-        var reads = new BackgroundReads(lookups.size(), index -> lookups.get(index).searchRuns(), executor);
+        var reads =
+                new BackgroundReads(lookups.size(), index -> lookups.get(index).searchRuns(), executor);
         background = new BackgroundLookups(lookups, reads, committed.getFlushedEnd());
         return reads;
     }
@@ -301,7 +302,8 @@ final class UncommittedLayers implements KeyValueBuffer {
         if (started.reads().finishReads() && started.flushedEnd() == committed.getFlushedEnd()) {
             committed.runs.finishLookups(started.lookups(), this::offerValue);
         } else {
-            committed.runs.findValues(started.lookups().stream().map(lookup -> lookup.key).toList(), this::offerValue);
+            committed.runs.findValues(
+                    started.lookups().stream().map(lookup -> lookup.key).toList(), this::offerValue);
         }
     }
 

@@ -147,8 +147,8 @@ final class SetBuffer implements WindowedSetBuffer {
         }
         int pairCount = Math.min(announced.getSize(), MAX_PROBE_SIZE);
         RunProbe probe = table.prepareProbe(announced, 0, pairCount);
-        backgroundProbe =
-                new BackgroundProbe(probe, new BackgroundReads(probe.getReadCount(), probe::runRead, executor), pairCount);
+        backgroundProbe = new BackgroundProbe(
+                probe, new BackgroundReads(probe.getReadCount(), probe::runRead, executor), pairCount);
         return backgroundProbe.reads();
     }
 
