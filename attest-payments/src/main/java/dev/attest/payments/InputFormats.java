@@ -41,13 +41,15 @@ public record InputFormats(Map<InputFormat, Instant> startTimes) {
     }
 
     private static InputFormat parseLabel(String label) {
+        for (InputFormat format : InputFormat.values()) {
+            if (format.getLabel().equals(label)) {
+                return format;
+            }
+        }
         List<String> labels =
                 Stream.of(InputFormat.values()).map(InputFormat::getLabel).toList();
-        if (!labels.contains(label)) {
-            throw new IllegalArgumentException("input format '" + label + "' is unknown; expected one of " + labels
-                    + " with an optional @TIME, or " + PLAIN_LABEL);
-        }
-        return InputFormat.values()[labels.indexOf(label)];
+        throw new IllegalArgumentException("input format '" + label + "' is unknown; expected one of " + labels
+                + " with an optional @TIME, or " + PLAIN_LABEL);
     }
 
     private static Instant parseTime(String text) {
