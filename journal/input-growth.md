@@ -80,3 +80,12 @@ A model tester sent 38,180 payments while the input grew from 3 to 6 and 12 part
 ## The wait on a real broker
 
 One broker and one worker with 4 tasks got 500 payments/s, on 4 shared cores of a busy machine. The input grew from 8 to 16, 24 and 32 partitions, and the producer refreshed its metadata every 100 ms. The longest wait in the 2.5 s after each growth was 626, 624 and 512 ms, and 214 to 382 ms in the other periods. The reacquisition of 2,048 tasks at once is not measured.
+
+## The cost for a task with one partition
+
+`LibraryBenchmark` with 10 million records and 100,000 keys, alternately before and after the change, on 4 shared cores of a busy machine. The figures are ns of processing for each record, and the difference is inside the noise.
+
+| Job | Before | After |
+| --- | --- | --- |
+| payments | 1,338, 1,281, 1,288 | 1,331, 1,309, 1,237 |
+| forward | 213, 206, 232 | 259, 237, 202 |

@@ -13,6 +13,7 @@ import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
 import dev.attest.control.ControlRecord;
+import dev.attest.execution.ApplicationProgram;
 import dev.attest.program.RecordId;
 import dev.attest.recovery.MoveInput;
 import dev.attest.recovery.Repin;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -227,6 +229,56 @@ class InputGrowthTest {
         sendRound(InputGrowthTest::selectByMurmur2, 2 * TASK_COUNT);
         acceptGrowth(defineCounter(InputMode.MERGED).build());
         assertRoundCount(1);
+    }
+
+    /** The rows are those of the manual's procedure for a compacted input. */
+    @Test
+    void reloadOfAGrownTableKeepsAMovedRowAndDropsADeletedOne() {
+        KeyValueSpec<String, String> table = KeyValueSpec.of("table", Serdes.String(), Serdes.String());
+        Application application = Application.builder()
+                .addStore(table)
+                .addInput(INPUT, Processors.materialize(table))
+                .build();
+        deployment.cluster.setCompacted("input", true);
+        deployment.cluster.setTombstoneRetentionMs(120_000);
+        sendRecord("moved", 0, 10);
+        deployment.deploy(application, 0);
+        growInput(2 * TASK_COUNT);
+        deployment.cluster.append(new ProducerRecord<>("input", 0, 20L, "moved".getBytes(UTF_8), (byte[]) null));
+        sendRecord("moved", TASK_COUNT, 30);
+        sendRecord("deleted", TASK_COUNT, 31);
+        acceptGrowth(application);
+        deployment.killWorker(0);
+        deployment.cluster.append(
+                new ProducerRecord<>("input", TASK_COUNT, 40L, "deleted".getBytes(UTF_8), (byte[]) null));
+        var added = deployment.cluster.getPartition(new TopicPartition("input", TASK_COUNT));
+        for (int pass = 0; pass < 2; pass++) {
+            sendRecord("kept", TASK_COUNT, 50);
+            deployment.scheduler.runFor(240_000);
+            added.compact(added.getOffsets().end(), 120_000);
+        }
+        deployment.deploy(application, 0);
+        assertThat(deployment.readControl().getTask(0).halt().reason()).contains("delete.retention.ms");
+
+        new DeploymentRecovery(deployment)
+                .applyAction(log -> MoveInput.movePositions(log, List.of(0), Map.of(), false, ResultPolicy.EXACT));
+        new DeploymentRecovery(deployment).applyAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT));
+        deployment.settle();
+
+        ApplicationProgram program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
+        CompletableFuture<List<String>> rows = deployment
+                .getWorker(0)
+                .readCommitted(
+                        0,
+                        (reader, commit) -> program.readCommittedState(
+                                reader,
+                                commit,
+                                state -> state.getKeyValueStore(table)
+                                        .scan(null, null)
+                                        .map(Object::toString)
+                                        .toList()));
+        deployment.settle();
+        assertThat(rows).isCompletedWithValue(List.of("kept=partition " + TASK_COUNT, "moved=partition " + TASK_COUNT));
     }
 
     @Test

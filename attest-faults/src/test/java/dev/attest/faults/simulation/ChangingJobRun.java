@@ -122,7 +122,9 @@ final class ChangingJobRun {
                 new ControlWriter(cluster.connect(), environment.getTopics().getControl());
         readControl().getRoster().listMembers().stream()
                 .filter(member -> !running.contains(member.worker()))
-                .forEach(writer::appendTombstone);
+                .forEach(member -> {
+                    var unused = writer.appendTombstone(member);
+                });
     }
 
     /** Runs {@code attest erase} until an attempt ends, and returns its tombstones. The first {@code crashCount} attempts can crash. */

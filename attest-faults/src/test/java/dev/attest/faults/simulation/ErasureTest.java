@@ -296,7 +296,7 @@ class ErasureTest {
         IntStream.range(0, 1_000).forEach(index -> sendPayment(0, "other-" + index, "p"));
         sendPayment(0, "forgotten", "p");
         run.runFor(30_000);
-        byte[] key = ("\bforgottenEUR").getBytes(UTF_8);
+        byte[] key = "\bforgottenEUR".getBytes(UTF_8);
         assertThat(countDisksWith(key)).isEqualTo(2);
         assertThat(isInSnapshots(key)).isEqualTo(hasSnapshots);
         assertThat(hasSnapshots || isInChangelog(key)).isTrue();

@@ -93,7 +93,7 @@ class StartPositionTest {
 
         for (int partition = 0; partition < run.taskCount; partition++) {
             List<String> results = run.readValues(PaymentSender.OUTPUT, partition);
-            long startOffset = sender.getPayments(partition).size() - results.size();
+            long startOffset = (long) sender.getPayments(partition).size() - results.size();
             assertThat(startOffset).isBetween((long) HISTORY_ROUND_COUNT, latestStartOffset);
             assertThat(results).isEqualTo(computeResults(partition, startOffset));
         }
