@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.faults.simulation.invariant.HaltNamesTheDamage;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.Invariant;
 import java.util.ArrayList;
@@ -72,6 +73,8 @@ final class TornShares {
                         Collectors.mapping(this::describeContent, Collectors.toList())));
         if (contents.keySet().stream().noneMatch(isCommitted)) {
             return List.of();
+        } else if (!contents.keySet().stream().allMatch(isCommitted)) {
+            environment.recorder().note(HaltNamesTheDamage.TEAR_NOTE, "task " + task);
         }
         Share torn = tornShares.remove(task);
         List<ConsumerRecord<byte[], byte[]>> outputs =
