@@ -37,7 +37,7 @@ abstract class Caller {
         return false;
     }
 
-    /** Returns whether this is a handler whose first entry was due before the operator's latest call. */
+    /** Returns whether this is a handler whose first entry was due before the operator's latest call, or together with it. */
     boolean isOverdue() {
         return false;
     }

@@ -18,7 +18,10 @@ final class HandlerCaller extends Caller {
 
     @Override
     boolean isOverdue() {
-        return getHead().isBefore(getClock().getKey());
+        OrderKey last = getClock().getKey();
+        // Once a handler of this time has run, every further record sees that time.
+        return getHead().isBefore(last)
+                || (last.callerIndex() >= OrderKey.FIRST_HANDLER_INDEX && last.time().equals(getHead().time()));
     }
 
     @Override

@@ -4,6 +4,8 @@ import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Partitioning;
@@ -36,6 +38,24 @@ class OverdueTimerTest {
 
         assertThat(deployment.readValues("output", 0))
                 .isEqualTo(List.of("first", "second", "timer of second", "third", "timer of third"));
+    }
+
+    @Test
+    void timerAtTheTimeOfTheLastHandlerPrecedesSuchARecordToo() {
+        Deployment deployment = new Deployment(1, "input", "added", "stage", "output");
+ deployment.sendToAll("input", "first", 1_000);
+ // The other task's time lets the timer fire without a later call of this one.
+ deployment.cluster.append(new ProducerRecord<>("input", 1, 2_000L, "key-1".getBytes(UTF_8), "later".getBytes(UTF_8)));
+        deployment.sendToAll("added", "second", 1_000);
+        deployment.sendToAll("added", "third", 1_000);
+        deployment.deploy(createBuilder().build(), 0);
+        deployment.settle();
+
+        deployment.deploy(createBuilder().addInput(Fixtures.createTopic("added"), OverdueTimerTest::scheduleTimers).build(), 0);
+        deployment.settle();
+
+        assertThat(deployment.readValues("output", 0))
+                .isEqualTo(List.of("first", "timer of first", "second", "timer of second", "third", "timer of third"));
     }
 
     private static ApplicationBuilder createBuilder() {
