@@ -216,7 +216,8 @@ final class DamageRun {
             return true;
         } catch (RuntimeException e) {
 
-            boolean mayRefuse = profile.hasDamage(damage -> damage.operation() == Operation.ADD_PARTITION
+            // An unfinished cut-over of a deleted input needs a reset.
+            boolean mayRefuse = String.valueOf(e.getMessage()).contains("has not finished replaying the former topic") || profile.hasDamage(damage -> damage.operation() == Operation.ADD_PARTITION
                     || (lacksCopy && (damage.target() == Target.CHANGELOG || damage.operation() == Operation.MIRROR)));
             if (!mayRefuse || !(e instanceof RefusalException)) {
                 environment.recorder().recordViolation("EveryHaltHasARecovery", e.toString(), e);
