@@ -2,6 +2,7 @@ package dev.attest.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.UUID;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
@@ -37,6 +38,7 @@ final class LossSearch {
 
     private final TaskHistory history;
     private final TopicPartition partition;
+ private final UUID topicId;
     private final BatchIndex output;
     private final long logStart;
     private final boolean requiresProof;
@@ -74,12 +76,14 @@ final class LossSearch {
     LossSearch(
             TaskHistory history,
             TopicPartition partition,
-            long logStart,
+ UUID topicId,
+ long logStart,
             boolean requiresProof,
             boolean restoresMarkers) {
         this.restoresMarkers = restoresMarkers;
         this.history = history;
         this.partition = partition;
+ this.topicId = topicId;
         this.logStart = logStart;
         this.requiresProof = requiresProof;
         output = new BatchIndex(history.reader, partition);
@@ -149,6 +153,10 @@ final class LossSearch {
 
     private CompletableFuture<Void> checkTransaction(LoggedTransaction transaction, Trace changelogTrace, Span span) {
         OutputIndex.Range range = transaction.getRanges().get(partition);
+        if (span.isAudited() && changelogTrace.isCommitted() && coversLostOffsets(transaction, span)) {
+            addLoss(position, position + 1, span.epochEnd(), /* isContradicted= */ false);
+            isLossUnbounded = true;
+        }
         if (superseded.contains(transaction.id)) {
             if (lacksLostCommit && transaction.hasCommitRecord()) {
                 lossStart = position;
@@ -176,6 +184,16 @@ final class LossSearch {
             }
         }
         return completedFuture(null);
+    }
+
+    /** The state of an operator's commit can include lost commits, whose results no index locates. They are below the output's end at that time. */
+    private boolean coversLostOffsets(LoggedTransaction transaction, Span span) {
+        Long endOffset = transaction.getOutputOffsets().findOffset(topicId);
+        return transaction.getLastIndex() == null
+                && AuditedEpochs.NONE.equals(transaction.getAuditedEpochs())
+                && partition.partition() == history.changelog.partition()
+                && endOffset != null
+                && endOffset > span.epochEnd();
     }
 
     private boolean precedesIntactTransaction(LoggedTransaction transaction) {

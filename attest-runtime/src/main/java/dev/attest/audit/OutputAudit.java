@@ -113,7 +113,8 @@ public final class OutputAudit {
     }
 
     /**
-     * Records that no present result in the shared {@code topics} counts as that of a lost commit. It does nothing if the task has
+     * Records that no present result in the shared {@code topics} counts as that of a lost commit, and that the
+     * task's own outputs must keep their present records. It does nothing if the task has
      * lost results, which its next owner reports first. It has the requirements of {@link #acceptLosses}.
      */
     public static CompletableFuture<Void> acceptOrphans(
@@ -121,7 +122,8 @@ public final class OutputAudit {
         OutputAudit audit = createForCommand(log, history, description, topics);
         return audit.auditAll(history)
                 .thenCompose(losses -> losses.isEmpty()
-                        ? audit.appendOperatorCheckpoint(history, topics.shared())
+                        ? EvidenceReader.runAll(topics.exclusive(), topic -> audit.moveAnchorToEnd(history, new TopicPartition(topic, history.changelog.partition())))
+                    .thenCompose(done -> audit.appendOperatorCheckpoint(history, topics.shared()))
                         : completedFuture(null));
     }
 

@@ -523,6 +523,30 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
                 .contains("audit".getBytes(UTF_8));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterLossOfReplayedResultsIsPrinted(boolean hasLaterResult) {
+        StateDisk older = machine.getDisk().copy(2);
+        long inputOffset = getInputEnd();
+        long outputOffset = output.getOffsets().end();
+        processPayment("replayed", 1);
+        changelog.truncateTo(keptEndOffset);
+        machine.replaceDisk(older);
+        runWithCrashes(Recovery::resumeTasks);
+        assertThat(runWorker()).isEmpty();
+        if (hasLaterResult) {
+            processPayment("later", 10);
+        }
+
+        output.truncateTo(outputOffset);
+
+        runUntilHalt(HaltCause.LostResults.class);
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .filteredOn(loss -> loss.kind() == Loss.Kind.MISSING_RESULTS)
+                .anyMatch(loss -> loss.inputs().stream().allMatch(range -> range.startOffset() <= inputOffset));
+        assertNextTotal(hasLaterResult ? 111 : 101);
+    }
+
     @Test
     void rewindDoesNotPassTheRecreationOfTheOutput() {
         recreateTopic(output.getName().topic());
