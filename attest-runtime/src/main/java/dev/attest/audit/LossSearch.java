@@ -2,7 +2,6 @@ package dev.attest.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.UUID;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -38,7 +38,7 @@ final class LossSearch {
 
     private final TaskHistory history;
     private final TopicPartition partition;
- private final UUID topicId;
+    private final UUID topicId;
     private final BatchIndex output;
     private final long logStart;
     private final boolean requiresProof;
@@ -76,14 +76,14 @@ final class LossSearch {
     LossSearch(
             TaskHistory history,
             TopicPartition partition,
- UUID topicId,
- long logStart,
+            UUID topicId,
+            long logStart,
             boolean requiresProof,
             boolean restoresMarkers) {
         this.restoresMarkers = restoresMarkers;
         this.history = history;
         this.partition = partition;
- this.topicId = topicId;
+        this.topicId = topicId;
         this.logStart = logStart;
         this.requiresProof = requiresProof;
         output = new BatchIndex(history.reader, partition);

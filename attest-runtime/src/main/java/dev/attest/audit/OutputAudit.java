@@ -122,8 +122,11 @@ public final class OutputAudit {
         OutputAudit audit = createForCommand(log, history, description, topics);
         return audit.auditAll(history)
                 .thenCompose(losses -> losses.isEmpty()
-                        ? EvidenceReader.runAll(topics.exclusive(), topic -> audit.moveAnchorToEnd(history, new TopicPartition(topic, history.changelog.partition())))
-                    .thenCompose(done -> audit.appendOperatorCheckpoint(history, topics.shared()))
+                        ? EvidenceReader.runAll(
+                                        topics.exclusive(),
+                                        topic -> audit.moveAnchorToEnd(
+                                                history, new TopicPartition(topic, history.changelog.partition())))
+                                .thenCompose(done -> audit.appendOperatorCheckpoint(history, topics.shared()))
                         : completedFuture(null));
     }
 

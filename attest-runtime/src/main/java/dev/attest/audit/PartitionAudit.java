@@ -2,13 +2,13 @@ package dev.attest.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.UUID;
 import dev.attest.audit.AuditCheckpoint.Anchor;
 import dev.attest.execution.OutputPartitionCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -173,18 +173,23 @@ final class PartitionAudit {
     }
 
     private CompletableFuture<Optional<LostResults>> searchLoss(OutputAudit.Round round, List<LossSearch.Span> spans) {
-        UUID topicId = Objects.requireNonNull(round.description().topics().get(partition.topic())).id();
+        UUID topicId = Objects.requireNonNull(round.description().topics().get(partition.topic()))
+                .id();
         boolean requiresProof = round.requiresProof() && !anchor.equals(Anchor.NONE);
         return round.history()
                 .reader
                 .sendRequest("list the offsets of " + partition, log -> log.getOffsets(partition))
                 .thenCompose(offsets -> new LossSearch(
-                                round.history(), partition, topicId, offsets.start(), requiresProof, round.restoresMarkers())
+                                round.history(),
+                                partition,
+                                topicId,
+                                offsets.start(),
+                                requiresProof,
+                                round.restoresMarkers())
                         .findLoss(spans))
                 // The recreation of an output has a halt of its own, whose recovery has printed those results.
-                .thenApply(found -> found.filter(loss -> !OutputPartitionCounts.hasUsedFormerTopic(
-                        loss.end(),
-                        partition.topic(), topicId)));
+                .thenApply(found -> found.filter(
+                        loss -> !OutputPartitionCounts.hasUsedFormerTopic(loss.end(), partition.topic(), topicId)));
     }
 
     private boolean advanceAnchor(List<Write> writes, PartitionMonitor.State state, long markerEnd) {

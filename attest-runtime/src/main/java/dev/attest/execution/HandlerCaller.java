@@ -21,7 +21,8 @@ final class HandlerCaller extends Caller {
         OrderKey last = getClock().getKey();
         // Once a handler of this time has run, every further record sees that time.
         return getHead().isBefore(last)
-                || (last.callerIndex() >= OrderKey.FIRST_HANDLER_INDEX && last.time().equals(getHead().time()));
+                || (last.callerIndex() >= OrderKey.FIRST_HANDLER_INDEX
+                        && last.time().equals(getHead().time()));
     }
 
     @Override
