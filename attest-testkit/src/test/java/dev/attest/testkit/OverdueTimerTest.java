@@ -2,10 +2,9 @@ package dev.attest.testkit;
 
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Partitioning;
@@ -14,6 +13,7 @@ import dev.attest.api.TaskContext;
 import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 
@@ -43,15 +43,20 @@ class OverdueTimerTest {
     @Test
     void timerAtTheTimeOfTheLastHandlerPrecedesSuchARecordToo() {
         Deployment deployment = new Deployment(1, "input", "added", "stage", "output");
- deployment.sendToAll("input", "first", 1_000);
- // The other task's time lets the timer fire without a later call of this one.
- deployment.cluster.append(new ProducerRecord<>("input", 1, 2_000L, "key-1".getBytes(UTF_8), "later".getBytes(UTF_8)));
+        deployment.sendToAll("input", "first", 1_000);
+        // The other task's time lets the timer fire without a later call of this one.
+        deployment.cluster.append(
+                new ProducerRecord<>("input", 1, 2_000L, "key-1".getBytes(UTF_8), "later".getBytes(UTF_8)));
         deployment.sendToAll("added", "second", 1_000);
         deployment.sendToAll("added", "third", 1_000);
         deployment.deploy(createBuilder().build(), 0);
         deployment.settle();
 
-        deployment.deploy(createBuilder().addInput(Fixtures.createTopic("added"), OverdueTimerTest::scheduleTimers).build(), 0);
+        deployment.deploy(
+                createBuilder()
+                        .addInput(Fixtures.createTopic("added"), OverdueTimerTest::scheduleTimers)
+                        .build(),
+                0);
         deployment.settle();
 
         assertThat(deployment.readValues("output", 0))

@@ -217,8 +217,11 @@ final class DamageRun {
         } catch (RuntimeException e) {
 
             // An unfinished cut-over of a deleted input needs a reset.
-            boolean mayRefuse = String.valueOf(e.getMessage()).contains("has not finished replaying the former topic") || profile.hasDamage(damage -> damage.operation() == Operation.ADD_PARTITION
-                    || (lacksCopy && (damage.target() == Target.CHANGELOG || damage.operation() == Operation.MIRROR)));
+            boolean mayRefuse = String.valueOf(e.getMessage()).contains("has not finished replaying the former topic")
+                    || profile.hasDamage(damage -> damage.operation() == Operation.ADD_PARTITION
+                            || (lacksCopy
+                                    && (damage.target() == Target.CHANGELOG
+                                            || damage.operation() == Operation.MIRROR)));
             if (!mayRefuse || !(e instanceof RefusalException)) {
                 environment.recorder().recordViolation("EveryHaltHasARecovery", e.toString(), e);
                 environment.recorder().throwIfViolated();

@@ -1,7 +1,7 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.faults.simulation.invariant.HaltNamesTheDamage;
 import dev.attest.faults.simulation.history.History;
+import dev.attest.faults.simulation.invariant.HaltNamesTheDamage;
 import dev.attest.faults.simulation.invariant.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -25,9 +25,13 @@ public final class HaltNamesTheDamage implements Invariant {
                     () -> "the control topic is intact");
         } else if (event instanceof Event.ControlAppended appended
                 && appended.record() instanceof ControlRecord.Halt halt) {
-            // Such a halt follows an election without a loss too, and says so. Deleted evidence also prevents the repair of a tear.
+            // Such a halt follows an election without a loss too, and says so. Deleted evidence also prevents the
+            // repair of a tear.
             String regex = getKindRegex(halt.cause())
-                    + (halt.reason().contains("can have lost commits") || (hasTear && halt.cause() instanceof HaltCause.LostResults) ? "|TRIM_(OUTPUT|MANAGED)" : "");
+                    + (halt.reason().contains("can have lost commits")
+                                    || (hasTear && halt.cause() instanceof HaltCause.LostResults)
+                            ? "|TRIM_(OUTPUT|MANAGED)"
+                            : "");
             Invariant.require(
                     damageKinds.stream().anyMatch(kind -> kind.matches(regex)), () -> "no damage matches " + regex);
         }

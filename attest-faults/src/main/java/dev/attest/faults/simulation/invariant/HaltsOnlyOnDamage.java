@@ -20,8 +20,11 @@ public final class HaltsOnlyOnDamage implements Invariant {
         } else if (event instanceof Event.ControlAppended appended
                 && appended.record() instanceof ControlRecord.Halt halt) {
             // A recovery of other tasks also halts one whose tear no owner has repaired yet, in order to repair it.
-            boolean isRepairable = halt.reason().matches(".* is torn: it has committed in \\[.*] and aborted in \\[[^]]*]");
-            Invariant.require(isExplained(halt.partition(), halt.reason()) || (isRepairable && !damagedPartitions.isEmpty()), () -> "the log is intact");
+            boolean isRepairable =
+                    halt.reason().matches(".* is torn: it has committed in \\[.*] and aborted in \\[[^]]*]");
+            Invariant.require(
+                    isExplained(halt.partition(), halt.reason()) || (isRepairable && !damagedPartitions.isEmpty()),
+                    () -> "the log is intact");
         } else if (event instanceof Event.VerdictGiven given && given.verdict().kind() == Verdict.Kind.HALT) {
             Invariant.require(
                     given.hasHadDiskFault()
