@@ -123,9 +123,11 @@ public final class OutputAudit {
         return audit.auditAll(history)
                 .thenCompose(losses -> losses.isEmpty()
                         ? EvidenceReader.runAll(
-                                        topics.exclusive(),
-                                        topic -> audit.moveAnchorToEnd(
-                                                history, new TopicPartition(topic, history.changelog.partition())))
+                                        topics.exclusive().stream()
+                                                .map(topic -> new TopicPartition(topic, history.changelog.partition()))
+                                                .filter(audit::exists)
+                                                .toList(),
+                                        output -> audit.moveAnchorToEnd(history, output))
                                 .thenCompose(done -> audit.appendOperatorCheckpoint(history, topics.shared()))
                         : completedFuture(null));
     }
