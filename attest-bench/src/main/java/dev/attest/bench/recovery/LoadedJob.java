@@ -50,6 +50,7 @@ final class LoadedJob implements AutoCloseable {
     private int settleTimeoutCount;
     private int moveCount;
     private int rate;
+    private int startedWorkerCount;
 
     /** Starts the workers, and returns once they have processed all earlier input. */
     LoadedJob(
@@ -86,7 +87,7 @@ final class LoadedJob implements AutoCloseable {
 
     /** Returns how many lines of the workers' logs contain {@code text}. */
     long countLogLines(String text) {
-        return IntStream.range(0, workerCount)
+        return IntStream.range(0, startedWorkerCount)
                 .mapToLong(index -> deployment
                         .getWorker(index)
                         .readLog()
@@ -97,6 +98,7 @@ final class LoadedJob implements AutoCloseable {
     }
 
     void startWorker(int index) {
+        startedWorkerCount = Math.max(startedWorkerCount, index + 1);
         deployment.startWorker(
                 index, getCores(index), options.threadCount, layout.standbyCount, WorkerSpec.Traffic.STEADY);
     }
