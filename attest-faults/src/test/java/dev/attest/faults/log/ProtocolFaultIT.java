@@ -335,6 +335,29 @@ class ProtocolFaultIT {
     }
 
     @Test
+    void firstLookupsOfGroupOffsetsShareTheirRequests() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            AtomicInteger requestCount = new AtomicInteger();
+            cluster.treatments = api -> {
+                if (api == ApiKeys.METADATA) {
+                    requestCount.incrementAndGet();
+                    Utils.sleep(50);
+                }
+                return Treatment.NONE;
+            };
+
+            var lookups = Stream.generate(() -> log.fetchPublishedOffsets(List.of(fixture.getInput(0))))
+                    .limit(400)
+                    .toList();
+
+            lookups.forEach(lookup -> assertThat(fixture.waitFor(lookup)).isEmpty());
+            assertThat(requestCount.get()).isBetween(1, lookups.size() / 2);
+        }
+    }
+
+    @Test
     void fenceCountsOnlyWithinOneLeaderEpochOfItsCoordinator() {
         try (VirtualCluster cluster = createCluster();
                 KafkaFixture fixture = KafkaFixture.createWithTopics(real);

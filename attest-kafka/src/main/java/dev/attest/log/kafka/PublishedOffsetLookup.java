@@ -5,6 +5,7 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.log.WriteReceipt;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorRoute;
+import dev.attest.log.kafka.protocol.FixedRequest;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.RequestType;
 import dev.attest.log.kafka.protocol.Route;
@@ -33,6 +34,11 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 final class PublishedOffsetLookup implements RequestType<List<TopicPartition>, Map<TopicPartition, PublishedOffset>> {
     private static final String OFFSETS_TOPIC = "__consumer_offsets";
 
+    /** Shared, because a worker's first acquisitions all ask at once. */
+    private final FixedRequest<Boolean> topicCheck = new FixedRequest<>(
+            new MetadataRequest.Builder(List.of(OFFSETS_TOPIC), /* allowAutoTopicCreation= */ false),
+            response -> ((MetadataResponse) response).errors().get(OFFSETS_TOPIC) != Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
     private final RequestLoop loop;
     private final Route coordinator;
     private final String groupId;
@@ -59,12 +65,7 @@ final class PublishedOffsetLookup implements RequestType<List<TopicPartition>, M
     CompletableFuture<Boolean> hasOffsetsTopic() {
         return hasReachedCoordinator
                 ? CompletableFuture.completedFuture(true)
-                : loop.call(
-                        Route.ANY_BROKER,
-                        loop.getDefaultPolicy(),
-                        new MetadataRequest.Builder(List.of(OFFSETS_TOPIC), /* allowAutoTopicCreation= */ false),
-                        response -> ((MetadataResponse) response).errors().get(OFFSETS_TOPIC)
-                                != Errors.UNKNOWN_TOPIC_OR_PARTITION);
+                : loop.call(Route.ANY_BROKER, loop.getDefaultPolicy(), topicCheck);
     }
 
     @Override

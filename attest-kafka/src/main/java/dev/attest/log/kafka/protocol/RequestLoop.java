@@ -74,20 +74,11 @@ public final class RequestLoop implements ThreadSupervisor.Job {
     /** {@code reader} throws the response's error. */
     public <O> CompletableFuture<O> call(
             Route route, Policy policy, AbstractRequest.Builder<?> request, Function<AbstractResponse, O> reader) {
-        RequestType<AbstractRequest.Builder<?>, O> type = new RequestType<>() {
-            @Override
-            public AbstractRequest.Builder<?> createRequest(
-                    List<AbstractRequest.Builder<?>> inputs, BrokerConnections connections) {
-                return request;
-            }
+        return call(route, policy, new FixedRequest<>(request, reader));
+    }
 
-            @Override
-            public Function<AbstractRequest.Builder<?>, O> readResponse(
-                    List<AbstractRequest.Builder<?>> inputs, AbstractResponse response) {
-                return unused -> reader.apply(response);
-            }
-        };
-        return call(route, policy, type, request);
+    public <O> CompletableFuture<O> call(Route route, Policy policy, FixedRequest<O> request) {
+        return call(route, policy, request, request);
     }
 
     /** For a response that holds nothing but errors. */
@@ -250,9 +241,7 @@ public final class RequestLoop implements ThreadSupervisor.Job {
      */
     private void restartTimeouts(Node connection, ClientResponse response) {
         for (Call<?, ?> call : calls) {
-            if (!call.isInFlight
-                    && call.failureCount == 0
-                    && call.connection.idString().equals(connection.idString())) {
+            if (!call.isInFlight && call.failureCount == 0 && call.canUse(connection)) {
                 long timeoutMs = Math.max(call.policy.timeoutMs(), 2 * response.requestLatencyMs());
                 call.deadlineMs = Math.max(call.deadlineMs, response.receivedTimeMs() + timeoutMs);
             }
@@ -282,6 +271,15 @@ public final class RequestLoop implements ThreadSupervisor.Job {
             long nowMs = BrokerConnections.getNowMs();
             deadlineMs = nowMs + policy.timeoutMs();
             retryAtMs = type.selectSendTimeMs(input, nowMs);
+        }
+
+        /** A call for any broker has no connection while all are busy. */
+        boolean canUse(Node other) {
+            // The ID of a broker's first connection is that of the broker.
+            boolean isFirst = other.idString().equals(String.valueOf(other.id()));
+            return (route.equals(Route.ANY_BROKER) && policy.connectionIndex() == 0)
+                    ? isFirst
+                    : connection.idString().equals(other.idString());
         }
 
         String describeDelay(BrokerConnections connections) {
