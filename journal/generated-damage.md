@@ -98,7 +98,7 @@ The campaigns after those fixes failed in 7 of about 1,130 seeds, and then in 21
 | Every halted task after any election of its changelog is unverified | Rejected. With its outputs intact, the search for orphan results is a proof, and a job other than payments would need an acceptance after each rolling restart of the brokers |
 | For each task and recreated topic, only the last commit bounds the loss, and only if the changelog proves that it is final: the same topic ID, no later election or transaction, no deleted records in its place. Otherwise the loss has no bound | Chosen (`DeletedTopics`). It replaced two checks. The recoveries that needed no acceptance still need none, since each recreated output already printed a loss |
 
-The rule does not cover the comparison of a state with its results (`PositionPlan`), which remains a list of cases. No campaign since has failed in it.
+The rule does not cover the comparison of a state with its results (`PositionPlan`), which remains a list of cases. It had one more cause, below.
 
 | Other cause | Fix |
 | --- | --- |
@@ -110,14 +110,33 @@ The rule does not cover the comparison of a state with its results (`PositionPla
 | A copy with a bad block had the only imports. It could be neither used nor set aside | It is set aside after an acceptance |
 | The control topic lost a claim whose session had an open transaction, so a named action waited for its timeout | The plan fences the writer that holds the last stable offset |
 | A reseed notes its source before its commit, so after a crash the same loss had another text and hash | A loss names positions, not that source |
+| An input lost its tail, was refilled, and expired up to an offset below the position. The move back to the log start printed nothing | Only a divergence above the log start proves that no record is missing |
+| A restore wrote all results since its backup again if the output had only some of them | The cut-over's search for repeats follows every plan |
+| Results of lost commits that a replay or a reseed had covered have no index. Their later loss caused no halt, or a range that began after them | An operator's commit stands for all records that the task's own outputs had then. The resume moves their anchors to the end |
+| Two timers had one due time, and a source that was moved back ran between them | A handler is overdue once one of its time has run |
+| The audit reported a former topic's transactions as lost at the next election of its successor | Their commits name the former topic ID |
+| An aborted commit before the rebuild start halted every owner again | Every resume appends an audit checkpoint |
+| A cut-over of one task without state was refused at its repeat with `--accept`, because a replay had moved another task's start | Tasks that have taken over are not compared while one is pending |
+| The stall `HANDOVER` hid a hanging transaction in the output, for which the cut-over waited | A blocked output is reported first |
 | The control topic was recreated between a starting worker's request for its end and the first fetch, so the worker waited for ever | The reader asks again after 10 s without a record |
 
-Four failures were the simulation's:
+These failures were the simulation's:
 
 - It demanded a rewrite of a trimmed changelog although the task had moved meanwhile. An acquisition halts instead, as documented.
 - Its operator repeated a differing replay for ever. An input had replaced a lost payment by one with the same ID and another amount, for which the runbook has `resume --repeat-results`. The operator uses that only after a lost input tail.
 - A window that an abandoned state had closed without input was attributed to the later input that closed it again.
 - Damage can delete evidence that only a later election needs. Such an unproven loss gets one more recovery for each task.
+- A batch that a producer sent again after a lost tail was listed twice in its transaction.
+- It took three documented outcomes for failures: the refusal to resume an unfinished cut-over of a deleted input, a recovery's halt of a task whose tear it repairs, and lost results of a tear that deleted evidence keeps from being repaired.
+
+| Campaign | Seeds | Failed | Of those, a wrong or missing result |
+| --- | --- | --- | --- |
+| Before the rule | 8,000 | 21 | not counted |
+| With it | 2,700 | 3 | 1 |
+| After those fixes | 4,500 | 8 | 1 |
+| After those, and after changes for speed | 8,176 | 7 | 4 |
+
+So the rate has stayed near 1 in 1,000, and each campaign has shown new causes. No run of 20,000 seeds has passed, and further causes are likely. A seed now takes about 0.8 core seconds on an idle machine. Its profile is flat apart from the oracle's 22%, so it was not made cheaper.
 
 ## Wrong guesses
 
@@ -127,4 +146,5 @@ Four failures were the simulation's:
 - The oracle was expected to dominate a seed's cost. It takes 7%. Short fault periods and at most four tasks gave 0.2 to 0.4 core seconds for a seed without a recovery.
 - That share grew to 32% once runs went on through recoveries, because each poll compared everything again. Interning the results and comparing only at the ends of the stable period halved it. A seed now takes about 1.5 core seconds on a busy machine. For runs of a few minutes, `-XX:TieredStopAtLevel=1` is twice as fast, since the optimizing compiler takes half of four cores.
 - The coordinator in `PrepareCommit` was first excluded as an assumption. A model reviewer showed that the partitions tell it from a slow one, and reproduced it on a real broker.
+- The simulated operator was thought to accept the plans of a cut-over. It caught the wrong exception, which showed only when a cut-over first printed a loss in these runs.
 - An operator's commit was thought to name its session. Only the transaction does.
