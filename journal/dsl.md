@@ -43,3 +43,17 @@ A forwarded table halts at every compaction gap, because the task that sees the 
 **Tests.** `DslModelTest` compares each operation and random pipelines with a model that computes whole streams from the definitions. `PipelineSimulationTest` runs those pipelines under faults, `KafkaStreamsComparisonTest` has the peer's test driver, and `DslExamplesIT` kills workers on a real broker.
 
 An independent model tester wrote two jobs from the manual, and ran them on a real broker under kills against a model in Python. The first had an outer join, sessions, hopping and sliding windows, and 16,853 results. The second added a global table of one partition with tombstones, inputs of 7 and 4 partitions and a combined count, and had 12,419. All were exact.
+
+## Nexmark
+
+The target of three times Kafka Streams' rate is met by one of nine stateful queries, and two are slower than the peer ([figures](../docs/performance.md#nexmark)). The profiles are from a loaded machine, after 20 to 25 s of warm-up.
+
+- The compilers took 35 to 50% of the timed backlog. On query 3, a warm-up of 45 s instead of 25 gave 162,000 events/s instead of 70,000, in single runs. The published runs have 60 s, and were not profiled.
+- Queries 3 and 8 send records of 500 bytes through an ordered stage. Query 8 then stores each one, with a count and a timer, and deletes all three; the handler and the processor each took about a third of the task thread. The peer's state never expires in this benchmark.
+- Queries 4, 6 and 9 read a row of 500 bytes for each bid, and the store verifies its checksum at each read. The DSL gives no prefetch hints.
+- Query 5 updates five windows for each bid. Panes would make that one update, and were not built.
+- Query 13's wait is that of the global table's watermark, which the peer does not have.
+
+Combining was not timed by itself: query 7, at 2.7 times the peer, has no run without it.
+
+**Checking the peer.** Its final results cannot be timed behind a repartition, because one task's last record closes the windows of another's backlog. So it emits updates with a long grace period, and the checker compares each key's last value.
