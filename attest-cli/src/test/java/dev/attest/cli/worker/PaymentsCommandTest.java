@@ -24,6 +24,8 @@ class PaymentsCommandTest {
         String value = Map.of(
                         "--window",
                         "3d",
+                        "--earlier-ids",
+                        "NONE",
                         "--partitioner",
                         "crc32",
                         "--await-cutover",

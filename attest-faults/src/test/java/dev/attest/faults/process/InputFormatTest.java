@@ -96,11 +96,12 @@ class InputFormatTest {
         for (int mask = 0; mask < 1 << InputFormat.values().length; mask++) {
             Map<InputFormat, Instant> startTimes = new HashMap<>();
             Map<String, Instant> startTimesByLabel = new HashMap<>();
-            for (int index = 0; index < InputFormat.values().length; index++) {
+            List<InputFormat> formats = List.of(InputFormat.values());
+            for (int index = 0; index < formats.size(); index++) {
                 if ((mask >> index & 1) != 0) {
                     Instant start = Instant.ofEpochMilli(START_MS + random.nextInt(100));
-                    startTimes.put(InputFormat.values()[index], start);
-                    startTimesByLabel.put(InputFormat.values()[index].getLabel(), start);
+                    startTimes.put(formats.get(index), start);
+                    startTimesByLabel.put(formats.get(index).getLabel(), start);
                 }
             }
             TestDriver driver = createDriver(new InputFormats(startTimes));
