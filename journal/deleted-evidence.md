@@ -17,10 +17,12 @@
 | A repin after the loss of the control topic wrote a new identity record. A task that had lost every commit, but not its first barrier, then looked new | That repin halts every task without a commit | `OrphanResultTest` |
 | An owner wrote to a recreated output and crashed. Its successor saw the former topic ID in the checkpoint, and inherited no writes | It does if the last commit has the current ID | `OutputAuditTest` |
 | After the loss of everything, workers that await a cut-over skip the check of a first start. `cutover --positions` then knew no predecessor, and read no output | It reads the end of its own output, and prints results beyond the positions as a repeat | `MigrationSimulationTest` |
+| The same loss spared the import topic. Its takeover applied again, without any command | A takeover that precedes the first start halts every task. Other records do not, since an import can begin before that start | `LostTakeoverTest` |
+| A task lost every commit and its first baseline, and its results had expired. Without a baseline, no range was checked for expiry | After elections of both the changelog and the control topic, the range starts at offset 0 | `OrphanResultTest` |
 
 A deletion by an owner can overtake a slow reader. So a gap counts as damage only after a second read, from the changelog's present end, has found no checkpoint above it.
 
-**Cost.** An idle task with a stage appends a checkpoint in each round in which the stage has grown, not every 10 minutes. Any halted task now holds back the truncation of stages. A truncation by another client and a clean election of an output, both within one round, halt a task that has lost nothing.
+**Cost.** An idle task with a stage appends a checkpoint in each round in which the stage has grown, not every 10 minutes. Any halted task now holds back the truncation of stages. A truncation by another client and a clean election of an output, both within one round, halt a task that has lost nothing. So do those two elections before a task's first acquisition, if its output does not start at offset 0.
 
 | Option | Outcome |
 | --- | --- |

@@ -142,7 +142,6 @@ public final class LostCommitCheck {
     public void startSearch(OrphanScope scope, OutputEnd output, boolean awaitsMarkers) {
         Long startOffset = baseline.outputs().findOffset(output.topicId());
         // Sessions can have written results of this task, but no commit and no baseline shows where they begin.
-
         if (startOffset == null
                 && lacksFirstBaseline
                 && (scope.mayLackAllRecords()
@@ -161,7 +160,7 @@ public final class LostCommitCheck {
                     .thenCompose(orphan -> orphan.isPresent()
                             ? completedFuture(orphan.map(trace -> createException(partition, trace)))
                             : findNamedOrphan(named)));
-            if (!lacksFirstBaseline) {
+            if (!lacksFirstBaseline || scope.mayLackAllRecords()) {
                 lastSearches.add(scope.findExpiredRange(List.of(partition), startOffset));
             }
         }
@@ -190,7 +189,7 @@ public final class LostCommitCheck {
                             .flatMap(topic ->
                                     PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
                             .toList(),
-                    /* baselineOffset= */ -1));
+                    /* baselineOffset= */ lacksFirstBaseline && scope.mayLackAllRecords() ? 0 : -1));
         }
     }
 

@@ -9,6 +9,8 @@ import dev.attest.runtime.Scheduling;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides why the control topic has no identity record. If the changelog has records, the control topic was lost, and
- * the claims with it. If it has none, but the consumer group, this worker's disk or the state flag shows an earlier run,
+ * the claims with it. If it has none, but the consumer group, this worker's disk, the state flag or a takeover shows an earlier run,
  * every task is halted before the first identity record lets any worker run one.
  */
 public final class FirstStartCheck {
@@ -40,6 +42,7 @@ public final class FirstStartCheck {
     private final List<Integer> localPartitions;
     private final List<Request<OffsetRange>> requests;
     private final Request<Evidence> evidence;
+    private final Request<Optional<TopicPartition>> takeover;
     private final String stateFlagId;
     private boolean hasSeenChangelogRecords;
     private @Nullable String haltReason;
@@ -50,6 +53,7 @@ public final class FirstStartCheck {
             Topics topics,
             int partitionCount,
             List<Integer> localPartitions,
+            @Nullable ResultFormat format,
             ControlReader control,
             Scheduling scheduling) {
         this.control = control;
@@ -68,6 +72,15 @@ public final class FirstStartCheck {
                 "read the offsets of consumer group " + groupId + " and the state flag",
                 scheduling,
                 () -> log.fetchPublishedOffsets(inputs).thenCombine(log.fetchStateFlag(), Evidence::new));
+        List<TopicPartition> managedInputs = inputs.stream()
+                .filter(input -> topics.managed().contains(input.topic()))
+                .toList();
+        takeover = new Request<>(
+                "search the managed inputs for a takeover",
+                scheduling,
+                () -> format == null
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : new TakeoverSearch(log, format).findTakeover(managedInputs));
     }
 
     private static Stream<TopicPartition> streamPartitions(String topic, int partitionCount) {
@@ -93,7 +106,14 @@ public final class FirstStartCheck {
             }
             haltReason = findHaltReason(evidence.getResult());
             if (haltReason == null) {
-                return Result.FIRST_START;
+                if (!takeover.poll()) {
+                    return Result.PENDING;
+                }
+                if (takeover.getResult().isEmpty()) {
+                    return Result.FIRST_START;
+                }
+                haltReason = HALT_REASON + takeover.getResult().get() + " has the takeover of an earlier run. Since "
+                        + RECOVERY_ADVICE;
             }
         }
         // Another worker may have started meanwhile. Its identity record precedes all of this evidence.

@@ -150,7 +150,13 @@ final class IdentityRegistration implements AutoCloseable {
         }
         if (firstStartCheck == null) {
             firstStartCheck = new FirstStartCheck(
-                    log, topics, getTaskCount(actual), context.localPartitions().get(), control, scheduling);
+                    log,
+                    topics,
+                    getTaskCount(actual),
+                    context.localPartitions().get(),
+                    context.firstStart().resultFormat(),
+                    control,
+                    scheduling);
         }
         FirstStartCheck.Result result = firstStartCheck.poll();
         if (result == FirstStartCheck.Result.CONTROL_TOPIC_LOST) {

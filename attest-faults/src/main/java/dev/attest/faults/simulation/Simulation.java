@@ -200,7 +200,9 @@ public final class Simulation {
         if (scenario.damage() != null && scenario.damage().awaitsCutover()) {
             payments.awaitCutover();
         }
-        if (scenario.damage() != null && random.drawChance(0.5)) {
+        // Only the format identifies a takeover, and the payments command always has it.
+        if (scenario.damage() != null
+                && (random.drawChance(0.5) || scenario.damage().awaitsCutover())) {
             payments.enableResultFormat();
         }
         return scenario.damage() != null && random.drawChance(0.5) ? payments.omitImplausibleTimestamps() : payments;

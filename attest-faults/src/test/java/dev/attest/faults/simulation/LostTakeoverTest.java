@@ -63,6 +63,27 @@ class LostTakeoverTest extends PaymentRecoveryTestBase {
         assertThat(readLastHaltReason()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takeoverThatPrecedesAFirstStartHaltsEveryTask(boolean hasTakeover) {
+        importTotal(5);
+        if (hasTakeover) {
+            appendFinalHandover(0, 0);
+        }
+        recreateTopic(environment.getTopics().getChangelog());
+        recreateTopic(environment.getTopics().getControl().topic());
+        // Empty outputs pass the admission of a first start, as do all outputs before a cut-over.
+        output.deleteBefore(output.getOffsets().end());
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().forgetTransactionalIds();
+        environment.cluster().setStateFlag(false);
+        machine.replaceDisk(StateDisk.createEmpty(1));
+
+        assertThat(runWorker().isEmpty()).isEqualTo(hasTakeover);
+        assertThat(readLastHaltReason().contains("has the takeover of an earlier run"))
+                .isEqualTo(hasTakeover);
+    }
+
     /** Returns the input offset of the takeover and of that result. */
     private long writeResultAndLoseItsCommit() {
         long offset = readDiskCommit().progress().positions().get(input).offset();

@@ -102,6 +102,31 @@ class OrphanResultTest extends LoadedFleetTestBase {
         areIdsHidden = hidesIds;
         startAndStopWorker(partitionCount);
         int resultCount = countResults();
+
+        loseAllButTheIdentityRecord();
+        runWorker();
+
+        assertThat(countResults()).isEqualTo(resultCount);
+        assertThat(readLastHaltReason()).contains("whose results are in");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void lossOfAllButTheIdentityRecordHaltsAfterItsResultsHaveExpired(int partitionCount) {
+        startAndStopWorker(partitionCount);
+        for (int partition = 0; partition < partitionCount; partition++) {
+            SimulatedPartition output = environment.getPartition(getOutputTopic(), partition);
+            output.deleteBefore(output.getOffsets().end());
+        }
+
+        loseAllButTheIdentityRecord();
+        runWorker();
+
+        assertThat(countResults()).isZero();
+        assertThat(readLastHaltReason()).contains("before that was audited");
+    }
+
+    private void loseAllButTheIdentityRecord() {
         long identityOffset = getControl().readCommitted(0).stream()
                 .filter(record -> record.value() != null
                         && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Identity)
@@ -111,10 +136,6 @@ class OrphanResultTest extends LoadedFleetTestBase {
 
         TASKS.forEach(task -> getChangelog(task).truncateTo(0));
         loseOtherEvidence(identityOffset + 1);
-        runWorker();
-
-        assertThat(countResults()).isEqualTo(resultCount);
-        assertThat(readLastHaltReason()).contains("whose results are in");
     }
 
     @ParameterizedTest
