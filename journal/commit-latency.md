@@ -2,10 +2,45 @@
 
 **Problem.** With `commit.interval.ms=5` the median wait was 35 ms against a floor of 10. At 400,000 events/s the p99 was 459 ms against about 130.
 
+Each comparison below is **one run**, so it shows a direction at most.
+
 ## Short intervals
 
 Below 50 ms a thread fetched every 25 ms, whatever the interval, and a producer waited a fixed 15 ms before it began its next transaction. Now every interval has one fetch for each commit, and the wait takes at most half of the time in which the producer is unused.
 
+Both builds ran at once on a busy machine, with one broker and `commit.interval.ms=5`. The results were not checked.
+
+| | p50 / p99 wait in two windows, ms | Cores |
+| --- | --- | --- |
+| 0.3.0 | 28 / 52, 27 / 51 | 0.43 |
+| Now | 16 / 44, 15 / 38 | 0.65 |
+
+At the default interval and 50,000 events/s, a limit of 25 instead of 15 ms in `FetchPolicy` halved the fetch thread's CPU time, from 0.032 to 0.016 cores.
+
 ## Background jobs
 
 On a one-core worker, the half seconds in which the task thread waited longest for its core had 50 to 290 ms of flushes and merges, or 60 to 215 ms of compilation. A job now pauses from the end of a commit's fetch until its batches are sent.
+
+Ten one-core workers processed 400,000 events/s in 128 partitions, with six brokers on an otherwise idle machine. The variants ran in this order on the same brokers, each for 30 s after 55 s of load. Every result was right.
+
+| Variant | p50 / p99 wait, ms | Cores of all workers |
+| --- | --- | --- |
+| Pauses, on brokers that had just started | 196 / 695 | |
+| No pauses | 143 / 607 | 4.27 |
+| Pauses | 114 / 457 | 4.25 |
+| Pauses, and compiler threads at nice 10 | 120 / 535 | 3.96 |
+
+The brokers warm up during the series, which can explain the gain too.
+
+**The p99 is unchanged from 0.3.0, and most of it is not processing.** In `CommitTrace`, a commit's processing has a p90 of 20 to 26 ms. Its produce phase has a median of 11 ms and a p90 of 120 to 200 ms, while a plain append takes 4 ms. The cause is unknown. Socket buffers, the brokers' garbage collection, and replication behind the load's bursts remain to be tested.
+
+## Fixed cost
+
+A worker at 2,500 events/s with 13 tasks and 13 standbys used 0.148 to 0.171 cores with a profiler attached, beside 0.121 to 0.132 for 0.3.0 on the same busy machine. The goal was half of 0.3.0. The commit thread grew from 0.017 to 0.025 cores, the task thread from 0.038 to 0.046, and the control thread from 0.009 to 0.013. The profile is flat: 29% is in C1 code, 18% in the kernel, and a request costs about 0.25 ms.
+
+| Option | Outcome |
+| --- | --- |
+| Exclude the control plane from C2, and lower its threshold for the rest | The threads need a quarter less, but the compiler uses that for minutes |
+| Scale all compile thresholds by 0.05 | No gain |
+| Background and compiler threads at nice 10 | The worst second's p99 fell from 573 to 264 ms on one worker. Rejected, since a backlog would starve merges |
+| Pipelined epoch lookups, evenly spread coordinators, polling only tasks with work | Not built |

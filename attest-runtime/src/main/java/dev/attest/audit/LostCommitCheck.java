@@ -161,7 +161,7 @@ public final class LostCommitCheck {
                             ? completedFuture(orphan.map(trace -> createException(partition, trace)))
                             : findNamedOrphan(named)));
             if (!lacksFirstBaseline || scope.mayLackAllRecords()) {
-                lastSearches.add(scope.findExpiredRange(List.of(partition), startOffset));
+                lastSearches.add(scope.findExpiredRange(List.of(partition), startOffset, /* defaultOffset= */ -1));
             }
         }
     }
@@ -189,7 +189,8 @@ public final class LostCommitCheck {
                             .flatMap(topic ->
                                     PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
                             .toList(),
-                    /* baselineOffset= */ lacksFirstBaseline && scope.mayLackAllRecords() ? 0 : -1));
+                    /* baselineOffset= */ -1,
+                    /* defaultOffset= */ lacksFirstBaseline && scope.mayLackAllRecords() ? 0 : -1));
         }
     }
 

@@ -82,9 +82,10 @@ public record OrphanScope(
      * TruncationAudit} keeps those of a stage.
      *
      * @param baselineOffset at or below those results, or -1 if only a checkpoint bounds them
+     * @param defaultOffset replaces the bound of a checkpoint if the changelog has none
      */
     CompletableFuture<Optional<LogDamageException>> findExpiredRange(
-            List<TopicPartition> outputs, long baselineOffset) {
+            List<TopicPartition> outputs, long baselineOffset, long defaultOffset) {
         if (!hasElection() || !control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             return completedFuture(Optional.empty());
         }
@@ -101,7 +102,7 @@ public record OrphanScope(
                                                     checkpoint
                                                             .map(found -> found.findAnchor(output)
                                                                     .highWatermark())
-                                                            .orElse(-1L));
+                                                            .orElse(defaultOffset));
                                             return start < 0 || start >= logStarts.getOrDefault(output, 0L)
                                                     ? Stream.empty()
                                                     : Stream.of(createExpiryException(output, start));
