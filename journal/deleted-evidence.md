@@ -18,7 +18,7 @@
 | An owner wrote to a recreated output and crashed. Its successor saw the former topic ID in the checkpoint, and inherited no writes | It does if the last commit has the current ID | `OutputAuditTest` |
 | After the loss of everything, workers that await a cut-over skip the check of a first start. `cutover --positions` then knew no predecessor, and read no output | It reads the end of its own output, and prints results beyond the positions as a repeat | `MigrationSimulationTest` |
 | The same loss spared the import topic. Its takeover applied again, without any command | A takeover that precedes the first start halts every task. Other records do not, since an import can begin before that start | `LostTakeoverTest` |
-| A task lost every commit and its first baseline, and its results had expired. Without a baseline, no range was checked for expiry | After elections of both the changelog and the control topic, the range starts at offset 0 | `OrphanResultTest` |
+| A task lost every commit and its first baseline, and its results had expired. Without a baseline, no range was checked for expiry | After elections of both the changelog and the control topic, the range starts at offset 0. A task without a checkpoint holds back the truncation of stages, or one that had never run would halt | `OrphanResultTest`, `StageOrphanTest` |
 
 A deletion by an owner can overtake a slow reader. So a gap counts as damage only after a second read, from the changelog's present end, has found no checkpoint above it.
 

@@ -8,6 +8,7 @@ import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
+import dev.attest.store.FeatureLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class TruncationAudit implements Truncator.Gate {
     private final Map<TopicPartition, Long> lowestEnds = new HashMap<>();
     private long scanStartMs;
     private @Nullable LogDescription description;
+    private boolean requiresCheckpoints;
     private int task;
     private int taskCount;
     private @Nullable EvidenceReader reader;
@@ -68,7 +70,8 @@ public final class TruncationAudit implements Truncator.Gate {
     }
 
     /** Advances a requested scan. It stays at a task until that has repaired and audited its transactions. */
-    public void poll(LogDescription current, Scheduling scheduling) {
+    public void poll(LogDescription current, FeatureLevel level, Scheduling scheduling) {
+        requiresCheckpoints = level.isAtLeast(FeatureLevel.LEVEL_4);
         description = current;
         if (reader == null && pollStart(scheduling.getNowMs())) {
             reader = new EvidenceReader(log, scheduling);
@@ -149,6 +152,10 @@ public final class TruncationAudit implements Truncator.Gate {
 
     private CompletableFuture<Boolean> isAudited(
             TaskHistory history, Optional<AuditCheckpoint> checkpoint, long initialEnd) {
+        // A task that has never run looks like one that has lost every commit, whose results can be in a stage.
+        if (checkpoint.isEmpty() && requiresCheckpoints) {
+            return completedFuture(false);
+        }
         CompletableFuture<Boolean> result = history.readTransactions(
                         checkpoint.map(AuditCheckpoint::position).orElse(0L))
                 .thenApply(later -> later.stream()

@@ -274,7 +274,7 @@ final class ControlLoop extends Loop {
         speed.poll(placement != null && placement.isSpeedRequested());
         if (placement != null && exitAnnouncement == null) {
             lostTail.poll(this);
-            context.truncationAudit().poll(context.monitor().getDescription(), this);
+            context.truncationAudit().poll(context.monitor().getDescription(), control.getFeatureLevel(), this);
             if (peerAgent != null && context.monitor().getFault() == null) {
                 peerAgent.poll(placement::listLiveWorkers);
             }

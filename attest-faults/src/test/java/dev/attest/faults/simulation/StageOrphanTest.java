@@ -7,6 +7,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.recovery.Resume;
 import dev.attest.task.PhaseName;
@@ -16,17 +17,18 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The records of a repartition stage are the only evidence that a task has lost commits. */
 class StageOrphanTest extends LoadedFleetTestBase {
     private static final int PARTITION_COUNT = 3;
 
+    private boolean isOrdered;
     private long truncationDelayMs = super.getTruncationDelayMs();
 
     @Override
     Workload createWorkload(int taskCount) {
-        return new RelayWorkload();
+        return isOrdered ? new OrdersWorkload(scheduler) : new RelayWorkload();
     }
 
     @Override
@@ -35,8 +37,9 @@ class StageOrphanTest extends LoadedFleetTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void lostCommitsHaltTheTaskUntilTheirRepeatIsAccepted(boolean isStageTruncated) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void lostCommitsHaltTheTaskUntilTheirRepeatIsAccepted(boolean isStageTruncated, boolean hasOrderedStage) {
+        isOrdered = hasOrderedStage;
         startWorkers(1, 0, PARTITION_COUNT, 5_000);
         producer.stop();
         runFor(40_000);
@@ -102,6 +105,23 @@ class StageOrphanTest extends LoadedFleetTestBase {
 
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isOne();
         assertThat(listStage().get(1).getOffsets().start()).isGreaterThan(searchOffset);
+    }
+
+    @Test
+    void stageKeepsItsRecordsWhileATaskHasNoCheckpoint() {
+        truncationDelayMs = 4_000;
+        startWorkers(1, 0, PARTITION_COUNT, 5_000);
+        producer.stop();
+        ControlWriter writer = new ControlWriter(
+                environment.cluster().connect(), environment.getTopics().getControl());
+        var unused = writer.append(new ControlRecord.Halt(0, "a worker's finding"));
+        runFor(5_000);
+        environment.getPartition(environment.getTopics().getChangelog(), 0).truncateTo(0);
+        long searchOffset = listStage().get(1).getOffsets().end();
+
+        produceForOtherTasks();
+
+        assertThat(listStage().get(1).getOffsets().start()).isLessThanOrEqualTo(searchOffset);
     }
 
     private void produceForOtherTasks() {
