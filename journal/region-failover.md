@@ -29,6 +29,33 @@ A record that the mirror has repeated, or copied from an aborted transaction, ha
 
 At first I used the producer IDs only for that alarm, and paired by content alone, since I took equal timestamps for rare. A model tester's producers wrote to both clusters in the same millisecond. A retry then took the result of its mirrored original, which raised the alarm with a perfect mirror. Worse, a rejection has no payment ID, so a valid payment of the same merchant and millisecond took it, and was skipped. The simulation had missed both because it gave every record a timestamp of its own. Pairs are now formed for one producer at a time, the known mirror first. A mirror cannot be recognised by one ID, because Kafka replaces it when its epochs run out.
 
+The tester's two failing runs were exact after that change. In one, 1,154 results had no record in the second cluster, and they equalled one contiguous range of the first cluster's input. The other took 70 s, of which the command waited for the transaction of the killed mirror: the broker aborted it after 68 s.
+
+## Another producer's records before the position
+
+I had assumed that such records break the tail, so that an earlier snapshot is chosen. They do not if the mirror is more than a tail behind the snapshot when they arrive. In a simulated run, 27 payments lay before a whole tail and got no result.
+
+| Option | Why not |
+| --- | --- |
+| Read back to the previous snapshot | It misses a producer that wrote before that one |
+| `DescribeProducers` | It lacks producers without an ID and expired ones, and has no offsets. It could become a filter before the read |
+| Timestamps | They are event times |
+| Forbid producers until the mirror has stopped | Nothing would detect the mistake |
+| **Read the batch headers of the whole input** | Chosen. It costs the input's retention, so `--mirror-first` states that it is unnecessary |
+
+A mirror whose partition moves to another task and back looks like two producers. The command then names that option.
+
+## Time
+
+`attest-bench/scripts/measure-snapshots failover --ids 10000000`, with 13 tasks and MirrorMaker 2. Both brokers, the worker and the command shared four cores of a busy machine. Each row is one run, in which every result was right. Neither read the whole input, as with `--mirror-first`.
+
+| Replayed records | Until every task emits | Verified prefetch of 0.23 GB | Plain copy with a sync |
+| --- | --- | --- | --- |
+| 300,000 | 11.7 s | 1.8 s | 2.4 s |
+| 1,500,000, or ten minutes of one of 160 workers | 17.0 s | 1.8 s | 1.7 s |
+
+The target is 30 s with 5 GB. That size was not run, nor was more than one worker's share, although one command plans all tasks.
+
 ## The state
 
 A reseed writes the state through the changelog, by one process. An *adoption* is one commit that names the snapshot and has its state digest. The hard part seemed to be that the manifest has another changelog's offsets and sequence numbers. But only the sweep state and the rebuild marks have any, and a transfer already distrusts both. So the loader rewrites the manifest as if it were a checkpoint of the adoption, and the ordinary receiver proves it.

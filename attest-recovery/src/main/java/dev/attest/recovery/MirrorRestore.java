@@ -37,10 +37,12 @@ final class MirrorRestore {
     private final DamagedLog log;
     private final SnapshotSource source;
     private final boolean isSourceStopped;
+    private final boolean isMirrorFirst;
     private final UUID changelogId;
     private final Map<Integer, List<StoredTask>> storedByTask;
 
-    MirrorRestore(DamagedLog log, SnapshotSource source, boolean isSourceStopped) {
+    MirrorRestore(DamagedLog log, SnapshotSource source, boolean isSourceStopped, boolean isMirrorFirst) {
+        this.isMirrorFirst = isMirrorFirst;
         this.log = log;
         this.source = source;
         this.isSourceStopped = isSourceStopped;
@@ -128,10 +130,11 @@ final class MirrorRestore {
                     "this is a failover from another cluster's snapshots. Stop that cluster's workers and the mirror, and"
                             + " state that with --source-stopped. Otherwise both clusters write results");
         }
+        InputWriters writers = isMirrorFirst ? null : new InputWriters(own);
         return Optional.of(MirroredTask.planTask(
                         own,
                         snapshots.stream()
-                                .map(snapshot -> new MirroredSnapshot(own, snapshot))
+                                .map(snapshot -> new MirroredSnapshot(own, snapshot, writers))
                                 .toList(),
                         // The workers verify what they load, in parallel.
                         snapshot -> !isUnloadable || SnapshotCopies.hasIntactObjects(own, snapshot))

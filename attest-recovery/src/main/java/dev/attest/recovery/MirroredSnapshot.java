@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** One snapshot of another changelog, and what follows it in this cluster's topics. */
 final class MirroredSnapshot {
@@ -29,10 +30,16 @@ final class MirroredSnapshot {
     private final StoredSnapshot snapshot;
     private final Agreement agreement;
     private final int task;
+    private final @Nullable InputWriters writers;
     private final Map<TopicPartition, Optional<OffsetRange>> laterRanges = new HashMap<>();
 
-    /** Throws {@link RefusalException} unless the workers run the job of {@code snapshot}. */
-    MirroredSnapshot(DamagedLog log, StoredSnapshot snapshot) {
+    /**
+     * Throws {@link RefusalException} unless the workers run the job of {@code snapshot}.
+     *
+     * @param writers null if only the mirror wrote to the inputs until it stopped
+     */
+    MirroredSnapshot(DamagedLog log, StoredSnapshot snapshot, @Nullable InputWriters writers) {
+        this.writers = writers;
         this.log = log;
         this.snapshot = snapshot;
         task = snapshot.task().partition();
@@ -157,6 +164,15 @@ final class MirroredSnapshot {
             return log.fetchStableOffset(partition) >= retained.end();
         });
         OptionalLong offset = new TailSearch(log, partition, retained, tail).findEndOffset();
+        if (offset.isPresent()
+                && writers != null
+                && agreement.getDefinition().isInput(partition.topic())
+                && writers.hasOtherWriterBefore(partition, offset.getAsLong())) {
+            log.printLine("Task " + task + ": snapshot " + snapshot.entry().number() + " does not fit, because "
+                    + partition + " has records of two producers before offset " + offset.getAsLong()
+                    + ". If both were the mirror, pass --mirror-first");
+            return Optional.empty();
+        }
         return offset.stream()
                 .mapToObj(start -> new OffsetRange(start, retained.end()))
                 .findFirst();

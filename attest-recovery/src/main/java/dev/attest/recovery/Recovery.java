@@ -39,6 +39,7 @@ public final class Recovery {
     private final Set<CommitHash> verifiedCommits = new HashSet<>();
     private int stepCount;
     private boolean isRestore;
+    private boolean isMirrorFirst;
 
     public Recovery(RecoveryEnvironment environment, Set<String> acceptedHashes) {
         this(environment, acceptedHashes, List.of(), ResultPolicy.EXACT, /* isDryRun= */ false);
@@ -176,7 +177,12 @@ public final class Recovery {
      * @param isSourceStopped the operator's statement that the other cluster's workers and the mirror have stopped
      */
     public void restoreMirroredTasks(SnapshotSource source, boolean isSourceStopped) {
-        runDefaultAction(log -> new MirrorRestore(log, source, isSourceStopped).planTasks());
+        runDefaultAction(log -> new MirrorRestore(log, source, isSourceStopped, isMirrorFirst).planTasks());
+    }
+
+    /** @param value the operator's statement that only the mirror wrote to the input until it stopped, which saves a read of it */
+    public void setMirrorFirst(boolean value) {
+        isMirrorFirst = value;
     }
 
     /** See {@link SnapshotRestore#haltUnloadableTasks}. */

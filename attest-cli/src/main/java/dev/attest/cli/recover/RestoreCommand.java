@@ -43,6 +43,13 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "For a failover: states that the other cluster's workers and the mirror have stopped.")
     boolean isSourceStopped;
 
+    // Saves a read of the whole input. Off by default, as a false statement loses results (journal/region-failover.md).
+    @Option(
+            names = "--mirror-first",
+            description = "For a failover: states that only the mirror wrote to this cluster's input until it stopped."
+                    + " Saves reading the whole input.")
+    boolean isMirrorFirst;
+
     @Option(
             names = "--accept",
             split = ",",
@@ -64,11 +71,9 @@ public final class RestoreCommand implements Callable<Integer> {
             connection.setSetting(AttestConfig.SNAPSHOT_STORE, storeUri);
             AttestConfig config = connection.createReachableConfig();
             KafkaRecoveryEnvironment environment = new KafkaRecoveryEnvironment(connection);
-            Restoration restoration = new Restoration(
-                    environment,
-                    new Recovery(environment, Set.copyOf(acceptedHashes)),
-                    ObjectStores.parseUri(storeUri),
-                    store);
+            Recovery recovery = new Recovery(environment, Set.copyOf(acceptedHashes));
+            recovery.setMirrorFirst(isMirrorFirst);
+            Restoration restoration = new Restoration(environment, recovery, ObjectStores.parseUri(storeUri), store);
             var unused = restoration.listStoredTasks();
             restoration.createTopics();
             requireNoSuccessor();

@@ -122,6 +122,35 @@ class RegionFailoverTest {
                         "a replay of " + replayCount + " records, and " + importCount + " further mirrored results"));
     }
 
+    /** The latest snapshot's tail is whole in the input, behind the other producer's records. */
+    @ParameterizedTest
+    @ValueSource(strings = {"plain", "transactional", "transactional before and after"})
+    void producerWritesWhileTheMirrorIsFarBehindASnapshot(String producer) {
+        mirrorUpToSnapshot();
+        long producerId = 1L << 50;
+        Runnable sendPayment = () -> {
+            if (producer.equals("plain")) {
+                run.target.getCluster().append(run.ledger.createPayment());
+            } else {
+                var transaction = run.target.getCluster().beginTransaction(producerId);
+                transaction.append(run.ledger.createPayment());
+                transaction.commit();
+            }
+            run.runFor(500);
+        };
+        run.sendPayments(run.source, 1_200);
+        takeSnapshot();
+        sendPayment.run();
+        if (!producer.equals("transactional")) {
+            run.mirror.replaceProducer(INPUT);
+        }
+        run.mirrorAll();
+        if (producer.endsWith("after")) {
+            sendPayment.run();
+        }
+        failOver();
+    }
+
     private void restoreWithoutResultFormat(String... acceptedHashes) {
         RecoverProcess process = run.target.createProcess();
         process.disableResultFormat();
