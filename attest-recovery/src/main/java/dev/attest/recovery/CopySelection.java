@@ -47,13 +47,13 @@ record CopySelection(
                         Loss.Kind.UNVERIFIED_RESULTS,
                         List.of(),
                         input + " is not comparable with "
-                                + states.describeLoggedState(/* namesCommits= */ !isLastResort)
+                                + states.describeLoggedState(/* namesCommits= */ false)
                                 + ", and replaces it. Accept this only for the disk on which the task ran last");
             }
             unorderedTasks.add(partition);
             log.addStep(
                     "note for task " + partition + " that " + input + " is not comparable with "
-                            + states.describeLoggedState(/* namesCommits= */ !isLastResort),
+                            + states.describeLoggedState(/* namesCommits= */ true),
                     () -> log.updateNotes(partition, Set.of(HaltNote.UNORDERED), Set.of()));
             return false;
         }
