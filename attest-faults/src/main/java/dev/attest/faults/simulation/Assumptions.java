@@ -9,6 +9,7 @@ import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,7 +33,7 @@ final class Assumptions {
     /** By task, those ends at its first lost commit, until it halts or runs. */
     private final Map<Integer, List<Long>> endsAtLostCommit = new HashMap<>();
 
-    private boolean hasUnattributableResults;
+    private final Set<Integer> tasksWithUnattributableResults = new HashSet<>();
 
     Assumptions(Environment environment, Fleet fleet) {
         this.environment = environment;
@@ -100,11 +101,13 @@ final class Assumptions {
         } else if (event instanceof Event.Verified verified) {
             int task = verified.copy().partition();
             List<Long> ends = endsAtLostCommit.remove(task);
-            hasUnattributableResults |= ends != null
+            if (ends != null
                     && hasChangelog()
                     && hasSharedOutput()
                     && streamTasks()
-                            .anyMatch(other -> other != task && !reachesBack(getChangelog(other), ends.get(other)));
+                            .anyMatch(other -> other != task && !reachesBack(getChangelog(other), ends.get(other)))) {
+                tasksWithUnattributableResults.add(task);
+            }
         }
     }
 
@@ -132,10 +135,10 @@ final class Assumptions {
                         >= 2;
     }
 
-    /** Returns the name of a false assumption under which results can repeat, or null. Nothing else is excluded with it. */
+    /** Returns the name of a false assumption under which the results of {@code tasks} can repeat, or null. Nothing else is excluded with it. */
     @Nullable
-    String findFalseRepeatAssumption() {
-        return hasUnattributableResults
+    String findFalseRepeatAssumption(List<Integer> tasks) {
+        return !tasks.isEmpty() && tasksWithUnattributableResults.containsAll(tasks)
                 ? "a task with lost commits and a shared output was down for longer than the truncation delay"
                 : null;
     }
@@ -143,7 +146,7 @@ final class Assumptions {
     void observeEvent(Event event) {
         observeLostCommits(event);
         if (event instanceof Event.LogDamaged damaged) {
-            hasLostInput |= damaged.kind().endsWith("_INPUT");
+            hasLostInput |= damaged.kind().matches("(TRUNCATE|TRIM|DELETE|MIRROR)_INPUT");
         } else if (event instanceof Event.IncidentEnded) {
             inspectCluster();
         } else if (event instanceof Event.LogRepaired) {

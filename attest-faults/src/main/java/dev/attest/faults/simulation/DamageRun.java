@@ -217,11 +217,12 @@ final class DamageRun {
         } catch (RuntimeException e) {
 
             // An unfinished cut-over of a deleted input needs a reset.
-            boolean mayRefuse = String.valueOf(e.getMessage()).contains("has not finished replaying the former topic")
-                    || profile.hasDamage(damage -> damage.operation() == Operation.ADD_PARTITION
-                            || (lacksCopy
-                                    && (damage.target() == Target.CHANGELOG
-                                            || damage.operation() == Operation.MIRROR)));
+            boolean isCutoverUnfinished =
+                    String.valueOf(e.getMessage()).contains("has not finished replaying the former topic");
+            boolean mayRefuse = profile.hasDamage(damage -> (damage.operation() == Operation.ADD_PARTITION
+                            && environment.scenario().taskCount() > 1)
+                    || (isCutoverUnfinished && damage.equals(new Damage(Operation.DELETE, Target.INPUT)))
+                    || (lacksCopy && (damage.target() == Target.CHANGELOG || damage.operation() == Operation.MIRROR)));
             if (!mayRefuse || !(e instanceof RefusalException)) {
                 environment.recorder().recordViolation("EveryHaltHasARecovery", e.toString(), e);
                 environment.recorder().throwIfViolated();
@@ -295,9 +296,10 @@ final class DamageRun {
     private List<ResultOracle.Difference> requireNoWrongResult() {
         endRunIfFalse(assumptions.findFalseSafetyAssumption());
         List<ResultOracle.Difference> differences = oracle.listDifferences();
-        if (differences.stream().anyMatch(ResultOracle.Difference::isFinal)) {
-            endRunIfFalse(assumptions.findFalseRepeatAssumption());
-        }
+        endRunIfFalse(assumptions.findFalseRepeatAssumption(differences.stream()
+                .filter(ResultOracle.Difference::isFinal)
+                .map(ResultOracle.Difference::task)
+                .toList()));
         differences.stream()
                 .filter(ResultOracle.Difference::isFinal)
                 .forEach(difference -> simulation.failProperty("NoWrongResult", difference.description()));

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultOracle implements SimulatedCluster.Listener {
     /** {@code isFinal} is true for a wrong result that no later halt or plan can excuse. */
-    public record Difference(boolean isFinal, String description) {}
+    public record Difference(int task, boolean isFinal, String description) {}
 
     private record Route(int task, TopicPartition output) {}
 
@@ -218,7 +218,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                 for (ConsumerRecord<byte[], byte[]> input : step.listInputs()) {
                     if (steps.put(getOriginal(input), step) != null
                             && !isRepeatAccepted(task, List.of(getOriginal(input)), getCommitTimeMs(step))) {
-                        differences.add(new Difference(true, "the state has " + describeRecord(input) + " twice"));
+                        differences.add(
+                                new Difference(task, true, "the state has " + describeRecord(input) + " twice"));
                     }
                 }
                 stepContents
@@ -240,7 +241,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                     .filter(input -> !steps.containsKey(getOriginal(input))
                             && !isAccepted(Deviation.Kind.LOST_INPUT, task, List.of(getOriginal(input))))
                     .forEach(input ->
-                            differences.add(new Difference(false, "the state lacks " + describeRecord(input))));
+                            differences.add(new Difference(task, false, "the state lacks " + describeRecord(input))));
         }
 
         void compareResults() {
@@ -283,7 +284,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                         && !isRepeatAccepted(
                                 content.route.task(), listRepeatedInputs(content), findRepeatTimeMs(record, content))) {
                     differences.add(new Difference(
-                            true, "a result is repeated: " + describeRecord(record) + ", " + describeContent(content)));
+                            content.route.task(),
+                            true,
+                            "a result is repeated: " + describeRecord(record) + ", " + describeContent(content)));
                 }
             }
             missingCounts.forEach((content, count) -> {
@@ -292,6 +295,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                         && !isAccepted(Deviation.Kind.LOST_RESULTS, content.route.task(), content.causes)
                         && !isAccepted(Deviation.Kind.LOST_INPUT, content.route.task(), content.causes)) {
                     differences.add(new Difference(
+                            content.route.task(),
                             false,
                             "a result is " + (isStored(content) ? "aborted or unstable" : "missing") + " in "
                                     + content.route.output() + ": " + describeContent(content)));
@@ -330,11 +334,12 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                             .noneMatch(steps::containsKey);
         }
 
-        /** Returns whether an abandoned state has written {@code record} after every equal result of the present one. */
+        /** Returns whether an abandoned state has written {@code record} after every equal result of the present one. A result whose inputs are all in the present state is a repeat instead. */
         private boolean followsPresentState(ConsumerRecord<byte[], byte[]> record, Content content) {
             Step step = writingSteps.get(record);
             return step != null
                     && !lineageSteps.contains(step)
+                    && (step.listInputs().isEmpty() || !content.causes.stream().allMatch(steps::containsKey))
                     && content.writingSteps.stream()
                             .filter(lineageSteps::contains)
                             .allMatch(present -> getCommitTimeMs(present) <= getCommitTimeMs(step));
@@ -366,6 +371,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             if (!isRepeatAccepted(task, inputs, isRepeated ? repeatTimeMs : scheduler.getMonotonicMs())
                     && !isAccepted(Deviation.Kind.LOST_INPUT, task, inputs)) {
                 differences.add(new Difference(
+                        task,
                         isRepeated,
                         (isRepeated ? "an input has two different results: " : "the state does not imply a result: ")
                                 + describeRecord(record) + ", " + describeContent(content)));
@@ -387,6 +393,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                     expectedEnd = expected.subList(0, expectedEnd).lastIndexOf(content);
                     if (expectedEnd < 0) {
                         differences.add(new Difference(
+                                content.route.task(),
                                 false,
                                 "an earlier result follows " + describeRecord(actual.get(index)) + ", "
                                         + describeContent(content)));
