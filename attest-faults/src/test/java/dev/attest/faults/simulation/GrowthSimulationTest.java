@@ -40,7 +40,7 @@ class GrowthSimulationTest {
         List<Damage> kinds =
                 Damage.selectKinds(System.getProperty("attest.growthDamage", "(TRUNCATE|TRIM|DELETE|ELECT)_.*"));
         runSeeds(
-                4 * SEED_COUNT,
+                12 * SEED_COUNT,
                 seed -> Simulation.createWithGrowthAndDamage(seed, random -> drawDamage(random, kinds), null),
                 "command: resume");
     }

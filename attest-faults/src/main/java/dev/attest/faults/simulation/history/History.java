@@ -137,7 +137,7 @@ public final class History {
     }
 
     /** Returns the key of a partition's position in a commit, as {@code docs/formats.md} defines it. */
-    private String formatName(String topic, int partition) {
+    public String formatName(String topic, int partition) {
         return partition < tasks.size() ? topic : topic + "@" + partition;
     }
 
