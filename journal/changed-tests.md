@@ -117,3 +117,30 @@ Two independent model testers read these changes, and ran none of the old tests.
 - `LostClaimTest` shows an older release's barrier by a lost one, not by one of the older format.
 
 The other changes are as strict or stricter, including those for the [surviving mutations](surviving-mutations.md).
+
+## From cbc23a6b to 34bc00eb
+
+An independent model reviewer read the changes to the oracle, invariants, simulated operator and existing tests after cda71dce. Of the earlier ones it read most of those that their authors had listed. It ran no campaign, mutation or integration test, and replayed none of the seeds behind a change. Nobody has reviewed its own changes below.
+
+**Hid a bug.** `Assumptions` ignored the output's results after any damage to an input, although the documented assumption only needs those results. A first start after the loss of all state was admitted if their input records had expired, so totals restarted at 0. A refusal is a safe default, so this is no valid assumption. `FirstStartAdmissionTest` shows it.
+
+**Needlessly loose, and narrowed.** `DamageSimulationTest` still passes.
+
+| Change | What it let pass | Now |
+| --- | --- | --- |
+| `ResultOracle.followsPresentState` | A fork's second result of a processed payment, after an accepted *loss* of any input in that commit | A result whose inputs are all in the state needs an accepted repeat |
+| The exclusion for shared outputs | Any repeat in any task | Only those of the task that lost commits. It is still wider than its row: it does not ask whether a disk or the group has them. One campaign's log had it once |
+| `DamageRun`'s permitted refusals | That of an unfinished cut-over after any damage, and any with one task after `ADD_PARTITION`, which then does nothing | They need a deleted input, or several tasks |
+| `GrowthSimulationTest`, a third of its seeds | The simulated operator crashed in a repeated cut-over of a grown input | Fixed, and the 24 damage seeds are back. The other cut seeds pass |
+| `StageOrphanTest`, another workload | Lost commits before an ordered stage | It runs both |
+
+**Looser, for a valid reason.**
+
+- The operator accepts a differing replay after lost input, abandons unfinished imports, and restarts a stuck coordinator. The oracle still excuses only printed losses. The stuck fence is no longer a failure although it still needs an operator, so the conditions for progress now name it.
+- `HaltNamesTheDamage`, `HaltsOnlyOnDamage`, `IntactDiskIsNotRebuilt`, `OwnerRewritesChangelog` and the extra recovery permit further halts or rebuilds, each only after damage.
+- A window that closed without input needs any accepted repeat of its task. After damage, `OrdersModel` and `OperatorTime` do not check the order of sales, and accept a handler's time.
+- A run with a cut-over always has the result format, as the command does. So no damage run has a library job with a `HELD` input.
+- `PeakFailureTest` changed its faults and went from twice to three times the steady wait while it was being written. It does not show the target of twice.
+- `InputGrowthIT` and `UnreachableBrokerIT` limit only the load's producer to one request in flight. `SlowWorkerTest` permits 2 s for each stall report. `TruncationDelayTest` omits timestamps that pin the rebuild start.
+
+**As strict.** `StuckTransactionTest` and `TornTransactionTest`'s burst changed their timing to reach the same state, which their assertions require. `CommitCycleTest`'s load follows a threshold that rose from 15 to 25 ms. `StageBacklogTest` expects the documented time of a handler's record. Also `TornShares`, `History`, `TaskChecker`, the tests that only gained `uses`, and the refreshed mutations. `ChangelogSufficesForRebuild` is stricter.

@@ -133,11 +133,14 @@ final class MigrationCommands {
 
     /** A task whose cut-over is unfinished accepts only the start that it has, which the command's refusal names. */
     private long findStartOffset(History history, SimulatedPartition input) {
-        CommitPoint last = history.getLastCommit(input.getName().partition() % environment.scenario().taskCount());
+        CommitPoint last = history.getLastCommit(
+                input.getName().partition() % environment.scenario().taskCount());
         HandoverState handover = last == null
                 ? HandoverState.HELD
                 : HandoverState.fromProgress(
-                        last.header().progress(), history.formatName(input.getName().topic(), input.getName().partition()));
+                        last.header().progress(),
+                        history.formatName(
+                                input.getName().topic(), input.getName().partition()));
         return handover.isFinal() || handover.equals(HandoverState.HELD)
                 ? input.getOffsets().start()
                 : handover.startOffset();
