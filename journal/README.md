@@ -11,6 +11,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Undoing a failed record](bad-records.md)
 - [Keys that reach the wrong task](partitioning.md)
 - [Whose clock judges a timestamp](broker-clock.md)
+- [Input formats](input-formats.md)
+- [The CPU time of a record](record-cost.md)
 
 <details><summary>Further entries</summary>
 
@@ -45,6 +47,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Checkpoints, and how the store was tested](checkpoints.md)
 - [State beyond the memory](large-state.md)
 - [Proving that a copy has all its runs](state-digests.md)
+- [Lookups on a slow disk](background-lookups.md)
 
 <details><summary>Further entries</summary>
 
