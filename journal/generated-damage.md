@@ -98,7 +98,7 @@ The campaigns after those fixes failed in 7 of about 1,130 seeds, and then in 21
 | Every halted task after any election of its changelog is unverified | Rejected. With its outputs intact, the search for orphan results is a proof, and a job other than payments would need an acceptance after each rolling restart of the brokers |
 | For each task and recreated topic, only the last commit bounds the loss, and only if the changelog proves that it is final: the same topic ID, no later election or transaction, no deleted records in its place. Otherwise the loss has no bound | Chosen (`DeletedTopics`). It replaced two checks. The recoveries that needed no acceptance still need none, since each recreated output already printed a loss |
 
-The rule does not cover the comparison of a state with its results (`PositionPlan`), which remains a list of cases. It had one more cause, below.
+The rule does not cover the comparison of a state with its results (`PositionPlan`), which remains a list of cases. It had two more causes, below.
 
 | Other cause | Fix |
 | --- | --- |
@@ -113,6 +113,8 @@ The rule does not cover the comparison of a state with its results (`PositionPla
 | An input lost its tail, was refilled, and expired up to an offset below the position. The move back to the log start printed nothing | Only a divergence above the log start proves that no record is missing |
 | A restore wrote all results since its backup again if the output had only some of them | The cut-over's search for repeats follows every plan |
 | Results of lost commits that a replay or a reseed had covered have no index. Their later loss caused no halt, or a range that began after them | An operator's commit stands for all records that the task's own outputs had then. The resume moves their anchors to the end |
+| A reseed of the log's own state committed before anything had noted the evidence of lost commits in a shared output | The reseed notes it |
+| On a mirror whose input ends before the results, a state that was ahead of them printed nothing | It needs an acceptance. So does a state that is only a transaction marker ahead, which that mirror cannot show |
 | Two timers had one due time, and a source that was moved back ran between them | A handler is overdue once one of its time has run |
 | The audit reported a former topic's transactions as lost at the next election of its successor | Their commits name the former topic ID |
 | An aborted commit before the rebuild start halted every owner again | Every resume appends an audit checkpoint |
@@ -135,6 +137,9 @@ These failures were the simulation's:
 | With it | 2,700 | 3 | 1 |
 | After those fixes | 4,500 | 8 | 1 |
 | After those, and after changes for speed | 8,176 | 7 | 4 |
+| After those | 5,791 | 7 | 2 |
+
+Four failures of the last campaign are not diagnosed. None gave a wrong result: a replay on a mirror differed after its input had expired; a command waited for an open transaction in a truncated changelog; a repair exceeded its transaction timeout under a quota; and a standby's transfer had not ended after 150 s. The fifth other one fits the known issue of a standby that is ahead of an idle changelog.
 
 So the rate has stayed near 1 in 1,000, and each campaign has shown new causes. No run of 20,000 seeds has passed, and further causes are likely. A seed now takes about 0.8 core seconds on an idle machine. Its profile is flat apart from the oracle's 22%, so it was not made cheaper.
 

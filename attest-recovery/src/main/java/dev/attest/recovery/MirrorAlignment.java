@@ -140,6 +140,11 @@ final class MirrorAlignment {
         return laterResultCount == 0 && nextInput != null;
     }
 
+    /** Returns whether the input before the offset ends before the results, so that it cannot show what has followed them. */
+    boolean endsBeforeResults() {
+        return laterResultCount > 0;
+    }
+
     /** Returns the offsets of the inputs of the last {@code count} results, at least 1, or null if they cannot be replayed. */
     @Nullable
     OffsetRange findReplayRange(int count) {

@@ -780,6 +780,11 @@ final class PositionPlan {
                     policy.mayRepeat(),
                     "the record at offset " + target.offset()
                             + remedy.formatted("is already in the state", "--repeat-results"));
+        } else if (isUncertain && resultsEnd < offset && alignment.endsBeforeResults()) {
+            requireAcceptance(
+                    policy.hasPositionStatement(),
+                    "its state can be ahead of its results, which end at offset " + resultsEnd + ", and " + topic + " lacks that input"
+                            + skipRemedy + describeMatchRemedy(offset));
         } else if (isUncertain && resultsEnd < offset && alignment.hasInputAfterResults()) {
             if (lacksFormerResults || policy.maySkip()) {
                 requireAcceptance(

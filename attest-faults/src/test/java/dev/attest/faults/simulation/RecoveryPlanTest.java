@@ -548,6 +548,19 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
     }
 
     @Test
+    void reseedOfTheLoggedStateKeepsTheEvidenceOfLostCommits() {
+        StateDisk older = machine.getDisk().copy(2);
+        processPayment("lost", 1);
+        changelog.truncateTo(keptEndOffset);
+        machine.replaceDisk(older);
+        publishHalt();
+
+        runAction(RecoveryTestBase::reseedTask);
+
+        assertThat(readPublishedHalt().recovery().notes()).contains(HaltNote.DIVERGED);
+    }
+
+    @Test
     void rewindDoesNotPassTheRecreationOfTheOutput() {
         recreateTopic(output.getName().topic());
         output = environment.getPartition(output.getName().topic(), 0);

@@ -163,9 +163,18 @@ class ResultAlignmentTest extends RecoveryTestBase {
 
         runAction(RecoveryTestBase::reseedTask);
         runAction(RecoveryTestBase::setCopiesAside);
-        runAction(move);
+        // Without that input, nothing shows that only a transaction marker follows the last result's payment.
+        assertThatThrownBy(() -> runAction(move)).hasMessageContaining("can be ahead of its results");
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, (long) readTopic(input).size()), false, new ResultPolicy(false, false, true)));
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
+    }
+
+    @Test
+    void stateAheadOfResultsWhoseInputTheMirrorLacksNeedsAcceptance() {
+        mirrorAndReseed(machine.getDisk(), 10, 90, 50);
+
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(input).size()))).hasMessageContaining("can be ahead of its results");
     }
 
     @Test
