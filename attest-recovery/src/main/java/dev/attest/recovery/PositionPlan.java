@@ -783,8 +783,8 @@ final class PositionPlan {
         } else if (isUncertain && resultsEnd < offset && alignment.endsBeforeResults()) {
             requireAcceptance(
                     policy.hasPositionStatement(),
-                    "its state can be ahead of its results, which end at offset " + resultsEnd + ", and " + topic + " lacks that input"
-                            + skipRemedy + describeMatchRemedy(offset));
+                    "its state can be ahead of its results, which end at offset " + resultsEnd + ", and " + topic
+                            + " lacks that input" + skipRemedy + describeMatchRemedy(offset));
         } else if (isUncertain && resultsEnd < offset && alignment.hasInputAfterResults()) {
             if (lacksFormerResults || policy.maySkip()) {
                 requireAcceptance(

@@ -330,7 +330,10 @@ public final class Reseed {
                         // The note precedes the commit, so that an interruption cannot leave the new state unchecked.
                         log.updateNotes(
                                 partition,
-                                Set.of(isMirror || !hasLoggedState || LostCommits.mayHaveLostCommits(log, partition) ? HaltNote.DIVERGED : HaltNote.UNVERIFIED),
+                                Set.of(
+                                        isMirror || !hasLoggedState || LostCommits.mayHaveLostCommits(log, partition)
+                                                ? HaltNote.DIVERGED
+                                                : HaltNote.UNVERIFIED),
                                 last != null
                                                 && progress.positions()
                                                         .equals(last.progress().positions())

@@ -165,7 +165,12 @@ class ResultAlignmentTest extends RecoveryTestBase {
         runAction(RecoveryTestBase::setCopiesAside);
         // Without that input, nothing shows that only a transaction marker follows the last result's payment.
         assertThatThrownBy(() -> runAction(move)).hasMessageContaining("can be ahead of its results");
-        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, (long) readTopic(input).size()), false, new ResultPolicy(false, false, true)));
+        runAction(log -> MoveInput.movePositions(
+                log,
+                PARTITIONS,
+                Map.of(input, (long) readTopic(input).size()),
+                false,
+                new ResultPolicy(false, false, true)));
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
     }
@@ -174,7 +179,8 @@ class ResultAlignmentTest extends RecoveryTestBase {
     void stateAheadOfResultsWhoseInputTheMirrorLacksNeedsAcceptance() {
         mirrorAndReseed(machine.getDisk(), 10, 90, 50);
 
-        assertThatThrownBy(() -> runAction(moveInput(readTopic(input).size()))).hasMessageContaining("can be ahead of its results");
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(input).size())))
+                .hasMessageContaining("can be ahead of its results");
     }
 
     @Test
