@@ -143,6 +143,10 @@ Four failures of the last campaign are not diagnosed. None gave a wrong result: 
 
 So the rate has stayed near 1 in 1,000, and each campaign has shown new causes. No run of 20,000 seeds has passed, and further causes are likely. A seed now takes about 0.8 core seconds on an idle machine. Its profile is flat apart from the oracle's 22%, so it was not made cheaper.
 
+### Scripts on real brokers
+
+On the first commit with that rule, 80 of 82 runs of the scripts for earlier bugs passed. One needs release 0.2.0. Another starts a cut-over without `--imports`, which is now refused, and its adapted copy passed. The scripts for the store and for load histories were not run.
+
 ## Wrong guesses
 
 - An operator's export does not name its source as its parent. The history finds the source by state digest, stream time and positions.
