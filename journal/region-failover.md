@@ -45,6 +45,8 @@ I had assumed that such records break the tail, so that an earlier snapshot is c
 
 A mirror whose partition moves to another task and back looks like two producers. The command then names that option.
 
+Two producers cannot be told from a mirror with a new ID: a transactional one that wrote only between two of the mirror's IDs, and one whose first records equal unmirrored ones. So without the option, every second ID among the records that get no new result is a printed loss, and the manual lets producers switch after the mirror has stopped.
+
 ## Time
 
 `attest-bench/scripts/measure-snapshots failover --ids 10000000`, with 13 tasks and MirrorMaker 2. Both brokers, the worker and the command shared four cores of a busy machine. Each row is one run, in which every result was right. Neither read the whole input, as with `--mirror-first`.

@@ -66,7 +66,7 @@ With intact disks, the first simulated restore had no standby 30 s after it: a f
 
 Times first ordered the snapshots of two changelogs. A simulated worker whose clock was 60 days behind then made a second restore choose the first changelog. Each manifest now names the changelogs that restores have replaced.
 
-I first let a job with a repartition stage restore too, behind the plan's acceptance. In 4 of 360 simulated runs with damage, the orders job then made calls at other stream times than its specification, which no plan had printed. It is now refused.
+I first let a job with a repartition stage restore too, behind the plan's acceptance. In 4 of 360 simulated runs with damage, the orders job then made calls at other stream times than its specification, which no plan had printed. It is now refused. A restore would need snapshots of all tasks at one logical time, with the stage's records in transit. A check that all stages are drained would serve only idle jobs.
 
 A model tester found that the workers deleted processed imports after the truncation delay, which a restore then could not replay. The import topic is now truncated only behind both snapshots of the catalog. An entry has no input positions, so the owner remembers a commit, and waits until no snapshot precedes it.
 
@@ -76,17 +76,31 @@ At first the state passed through the changelog, written by one process, which h
 
 A replay that differed was repeated four times, because `recover resume` assumes that the operator has corrected a setting. Nothing changes between the rounds of one `restore`, so it now prints the plan that accepts the state.
 
+`attest recover` knew the store only from commits, so after a loss of the changelog it offered to start without state. Workers now publish the URI in the control topic, also after that topic was lost.
+
+`export` once advised a restore on a healthy application: the owner had truncated past both snapshots that the command had selected. It now selects again, as after any truncation.
+
 ## Cost
 
-One task took 200 payments a second for 200 simulated hours, without brokers, with a directory store on a busy machine. Hours 169 to 200 had a snapshot each, of 2.7 to 3.2 GB.
+One task took 100 payments a second for 252 simulated hours, without brokers, on a busy machine. The last 63 hours, or three generations of runs, had a snapshot each.
 
 | Measure | Result | Target |
 | --- | --- | --- |
-| Upload for 16 MB of new state | 67 MB on average, or 4.2 times: 17 to 584 MB, as merges rewrite runs | 4 times |
-| CPU time of an upload | 0.76 s on average, beside 3.4 s for the store's writes and merges alone | 10% of a worker's, which was not measured |
-| Load with verification, beside a plain copy | 14.1, 13.2 and 12.4 s, beside 8.3, 8.0 and 3.9 s | half the speed |
+| Upload for 8.0 MB of new state | 30.4 MB on average in each generation, or 3.8 times; at most 171 MB, as merges rewrite runs | 4 times |
+| CPU time of an upload | 0.18 s on average, beside 1.7 s for the store's writes and merges alone | 10% of a worker's |
+| Load of 1.85 GB from a directory, beside a plain copy | 4.0, 4.3 and 3.9 s, beside 1.3, 1.2 and 1.2 s: **missed** | half the speed |
+| Load of 0.48 GB from SeaweedFS, beside a plain download | 3.0 s beside 1.3 s, 2.1 s beside 1.2 s, 2.6 s beside 1.3 s: **missed** in two runs | half the speed |
 
-These 32 hours are less than one cycle of merges and expiry. The p99 was not measured.
+An earlier 4.2 times came from 32 hours at twice the rate, which is no whole number of generations. A load verifies its files after the download, for more than half of its time. A worker overlaps the loads of its tasks: [13 tasks](region-failover.md#time) took as long as a plain copy.
+
+`attest-bench/scripts/measure-snapshots overhead --ids 20000000` ran one worker with 13 tasks at 2,500 events/s on two cores, alternately without and with a directory store. It took snapshots every 40 s, 90 times as often as by default.
+
+| Store | Cores used | Median of each second's p99 | Highest |
+| --- | --- | --- | --- |
+| None | 0.192, 0.184, 0.199 | 123, 118, 121 ms | 146, 131, 148 ms |
+| Directory | 0.201, 0.226, 0.236 | 120, 123, 124 ms | 130, 159, 158 ms |
+
+That is 5 to 23% more CPU time, or at most 1.7 s for a round of snapshots. With the uploads above, hourly snapshots would add about 1%. That figure is calculated, as is the changelog's 56th. The full rate was not run.
 
 ## S3
 

@@ -1,5 +1,9 @@
 package dev.attest.recovery;
 
+import dev.attest.log.OffsetRange;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.List;
 import dev.attest.log.BatchHeader;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -44,6 +48,31 @@ final class InputWriters {
                         || (!writer.equals(mirror)
                                 && (writer.lastOffset >= position
                                         || (isMirrorTransactional && !writer.isTransactional))));
+    }
+
+    /**
+     * Returns whether the producer of the record before {@code position} has written all earlier ones, and those in {@code ranges}.
+     * Nothing proves that another ID is the mirror's. Blocks.
+     */
+    boolean hasSingleWriter(TopicPartition input, long position, List<OffsetRange> ranges) {
+        boolean hasEarlierRecords = position > InputProbe.getOffsets(log, input).start();
+        long mirrorId = hasEarlierRecords ? new ProducerIds(log, input).findProducerId(position - 1) : -1;
+        if (mirrorId < 0) {
+            return !hasEarlierRecords && ranges.isEmpty();
+        }
+        if (writersByPartition.computeIfAbsent(input, this::readWriters).entrySet().stream()
+                .anyMatch(writer -> writer.getKey() != mirrorId && writer.getValue().firstOffset < position)) {
+            return false;
+        }
+        NavigableMap<Long, Long> endsByStart = new TreeMap<>();
+        ranges.forEach(range -> endsByStart.put(range.start(), range.end()));
+        return ranges.isEmpty()
+                || log.streamBatches(input, position)
+                        .filter(batch -> !batch.isMarker() && batch.producerId() != mirrorId)
+                        .noneMatch(batch -> {
+                            Map.Entry<Long, Long> range = endsByStart.floorEntry(batch.lastOffset());
+                            return range != null && range.getValue() > batch.baseOffset();
+                        });
     }
 
     private Map<Long, Writer> readWriters(TopicPartition input) {

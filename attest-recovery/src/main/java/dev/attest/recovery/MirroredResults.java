@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.log.BatchHeader;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
@@ -99,11 +100,20 @@ final class MirroredResults {
             if (result != null && entry.getKey().partition() == result.inputPartition()) {
                 var inputs = new SummaryReader(log, entry.getKey(), record -> TaskResults.parseInput(format, record));
                 long offset = entry.getValue().start();
-                RecordSummary input = last != null ? inputs.openTail(offset).findRecord(0) : findFirst(inputs, offset);
+                RecordSummary input = last != null ? inputs.openTail(offset).findRecord(0) : findFirst(inputs, findMirrorStart(entry.getKey(), offset));
                 return input != null && result.isResultOf(input, false) && !result.isResultOf(input, true);
             }
         }
         return false;
+    }
+
+    /** Skips the records outside a transaction, which can be another producer's retries with later timestamps. */
+    private long findMirrorStart(TopicPartition input, long offset) {
+        return log.streamBatches(input, offset)
+                .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL)
+                .mapToLong(batch -> Math.max(offset, batch.baseOffset()))
+                .findFirst()
+                .orElse(offset);
     }
 
     private static @Nullable RecordSummary findFirst(SummaryReader reader, long offset) {

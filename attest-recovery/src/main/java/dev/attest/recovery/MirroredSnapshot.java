@@ -145,6 +145,11 @@ final class MirroredSnapshot {
         return ranges;
     }
 
+    /** Returns whether the mirror is known to have written {@code input} before {@code position} and in {@code ranges}. Blocks. */
+    boolean isWrittenByMirror(TopicPartition input, long position, List<OffsetRange> ranges) {
+        return writers == null || writers.hasSingleWriter(input, position, ranges);
+    }
+
     private Optional<OffsetRange> searchTail(TopicPartition partition) {
         InputPosition position = getProgress().positions().get(log.getName(partition));
         boolean isUnread =

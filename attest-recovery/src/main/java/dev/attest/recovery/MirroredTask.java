@@ -99,6 +99,25 @@ final class MirroredTask {
         } else {
             compareResults(log, selected, outputs);
         }
+        inputRanges.forEach((input, range) -> checkWriters(selected, input, range.start()));
+    }
+
+    /** Checks the records that get no new result: those before {@code position}, the replayed and the skipped ones. */
+    private void checkWriters(MirroredSnapshot selected, TopicPartition input, long position) {
+        List<OffsetRange> ranges = new ArrayList<>();
+        if (pairing != null) {
+            if (inputRanges.size() == 1 && pairing.replayEndOffset() > position) {
+                ranges.add(new OffsetRange(position, pairing.replayEndOffset()));
+            }
+            ranges.addAll(pairing.skippedRanges().getOrDefault(input, List.of()));
+        }
+        if (!selected.isWrittenByMirror(input, position, ranges)) {
+            addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    "nothing proves that each producer ID of the processed records in " + input
+                            + " is the mirror's. Records of another producer among them would get no result."
+                            + " If the producers waited for the mirror to stop, pass --mirror-first");
+        }
     }
 
     private void checkImports(DamagedLog log, InputProgress selected, InputProgress newest) {

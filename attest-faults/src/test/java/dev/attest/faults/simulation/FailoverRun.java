@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.plan.AcceptanceRequiredException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Partitioner;
@@ -237,12 +238,25 @@ final class FailoverRun {
             scheduler.schedule(scheduler.getRandom().nextLong(15_000), () -> injectFault(target));
         }
         for (int attempt = 0;
-                !target.runRestore(true, Set.of(), attempt < 4 ? drawCrashPauseCount() : Long.MAX_VALUE);
+                !restoreAfterProducerChange(attempt < 4 ? drawCrashPauseCount() : Long.MAX_VALUE);
                 attempt++) {
             sendPayments(target, scheduler.drawLogUniform(10));
         }
         checkTarget();
         bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
+    }
+
+    /** Accepts only the plan that doubts the mirror's producer IDs. Returns false if the command has crashed. */
+    boolean restoreAfterProducerChange(long crashPauseCount) {
+        Set<String> acceptedHashes = new HashSet<>();
+        while (true) {
+            try {
+                return target.runRestore(/* isSourceStopped= */ true, acceptedHashes, crashPauseCount);
+            } catch (AcceptanceRequiredException e) {
+                assertThat(e.getPlan().losses()).allMatch(loss -> loss.toString().contains("pass --mirror-first"));
+                assertThat(acceptedHashes.add(e.getPlan().computeHash())).isTrue();
+            }
+        }
     }
 
     /** Nothing tells a producer whose first record equals an unmirrored one from the mirror, so a new payment comes first. */

@@ -31,6 +31,10 @@ final class Region {
 
     final Environment environment;
     final Fleet fleet;
+
+    /** Whether the restore gets {@code --mirror-first}. */
+    boolean isMirrorFirst;
+
     private final History history;
     private final Map<Integer, List<Integer>> mirroredNumbersByTask = new HashMap<>();
 
@@ -92,6 +96,7 @@ final class Region {
 
     boolean runRestore(RecoverProcess process, boolean isSourceStopped, Set<String> acceptedHashes) {
         return process.runCommand(acceptedHashes, recovery -> {
+            recovery.setMirrorFirst(isMirrorFirst);
             try {
                 new Restoration(process, recovery, STORE, environment.bucket().connect(null))
                         .restoreTasks(StateDisk.DIRECTORY, isSourceStopped, this::listStatuses, Duration.ofMinutes(5));

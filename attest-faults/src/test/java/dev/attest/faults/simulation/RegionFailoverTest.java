@@ -148,7 +148,36 @@ class RegionFailoverTest {
         if (producer.endsWith("after")) {
             sendPayment.run();
         }
-        failOver();
+        run.stopSource();
+        assertThat(run.restoreAfterProducerChange(NO_CRASH)).isTrue();
+        run.checkTarget();
+    }
+
+    @Test
+    void transactionBetweenTwoProducerIdsOfTheMirrorIsAPrintedLoss() {
+        mirrorUpToSnapshot();
+        run.sendPayments(run.source, 1_200);
+        takeSnapshot();
+        var transaction = run.target.getCluster().beginTransaction();
+        transaction.append(run.ledger.createPayment());
+        transaction.commit();
+        run.mirror.replaceProducer(INPUT);
+        run.mirrorAll();
+        expectPlan(Loss.Kind.MISSING_RESULTS);
+    }
+
+    @Test
+    void otherProducerWhoseFirstRecordHasAMirroredResultIsAPrintedLoss() {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(100);
+        run.mirrorTopic(Region.OUTPUT, 100);
+        int number = PaymentLedger.listNumbers(run.source.readRecords(Region.INPUT, 0)).stream()
+                .skip(1_550)
+                .filter(candidate -> !run.ledger.isMalformed(candidate))
+                .findFirst()
+                .orElseThrow();
+        run.target.getCluster().append(run.ledger.createCoincidentPayment(number));
+        expectPlan(Loss.Kind.MISSING_RESULTS);
     }
 
     private void restoreWithoutResultFormat(String... acceptedHashes) {
@@ -262,6 +291,8 @@ class RegionFailoverTest {
         run.mirrorTopic(Region.INPUT, 20);
         run.mirror.replaceProducer(INPUT);
         run.mirrorAll();
+        expectPlan(Loss.Kind.MISSING_RESULTS);
+        run.target.isMirrorFirst = true;
         failOver();
         assertThat(printedLines)
                 .anyMatch(line -> line.endsWith("a replay of 100 records, and 0 further mirrored results"));
@@ -512,6 +543,7 @@ class RegionFailoverTest {
             run.mirror.replaceProducer(INPUT);
         }
         run.mirrorAll();
+        run.target.isMirrorFirst = hasNewProducer;
         expectPlan(Loss.Kind.UNVERIFIED_RESULTS);
     }
 
