@@ -1,13 +1,13 @@
 package dev.attest.recovery;
 
-import dev.attest.log.OffsetRange;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.List;
 import dev.attest.log.BatchHeader;
+import dev.attest.log.OffsetRange;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 
 /**

@@ -1,7 +1,7 @@
 package dev.attest.recovery;
 
-import dev.attest.log.BatchHeader;
 import dev.attest.execution.ReplayDigest;
+import dev.attest.log.BatchHeader;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
 import dev.attest.store.InputProgress;
@@ -100,7 +100,9 @@ final class MirroredResults {
             if (result != null && entry.getKey().partition() == result.inputPartition()) {
                 var inputs = new SummaryReader(log, entry.getKey(), record -> TaskResults.parseInput(format, record));
                 long offset = entry.getValue().start();
-                RecordSummary input = last != null ? inputs.openTail(offset).findRecord(0) : findFirst(inputs, findMirrorStart(entry.getKey(), offset));
+                RecordSummary input = last != null
+                        ? inputs.openTail(offset).findRecord(0)
+                        : findFirst(inputs, findMirrorStart(entry.getKey(), offset));
                 return input != null && result.isResultOf(input, false) && !result.isResultOf(input, true);
             }
         }

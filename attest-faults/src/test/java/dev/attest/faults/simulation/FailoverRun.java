@@ -1,12 +1,12 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.plan.AcceptanceRequiredException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Partitioner;
 import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.FeatureLevel;
@@ -253,7 +253,8 @@ final class FailoverRun {
             try {
                 return target.runRestore(/* isSourceStopped= */ true, acceptedHashes, crashPauseCount);
             } catch (AcceptanceRequiredException e) {
-                assertThat(e.getPlan().losses()).allMatch(loss -> loss.toString().contains("pass --mirror-first"));
+                assertThat(e.getPlan().losses())
+                        .allMatch(loss -> loss.toString().contains("pass --mirror-first"));
                 assertThat(acceptedHashes.add(e.getPlan().computeHash())).isTrue();
             }
         }
