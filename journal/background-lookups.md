@@ -25,3 +25,7 @@ Two one-core workers of 280f3510 had 13 tasks and 13 standbys each, 1.83 million
 | Longest wait | 1.4 s at first, 3.9 s at the end |
 
 The rate was reached, but **without headroom**: the waits grew, so the run does not show that it holds. Earlier builds at a load average of 116 to 137 reached waits of 9 to 13 s. A run of 0.3.0 gave no figure, because its checker had not finished at our timeout. No real slow disk was measured.
+
+## Independent test
+
+An independent model tester gave the payments job 700,000 records with a memory budget of 16 MiB, and then 170,000, of which 60% were retries, while each read took 2 ms or 20 ms longer. It ran once with one worker, and once with two workers and a window of 250 s, each time with three kills while the disk was slow. The read threads were present in both runs, and every result matched a Python oracle.

@@ -31,3 +31,13 @@ The autoscaler and the Prometheus Operator's resources are off by default, becau
 ## What was not run
 
 There was no container runtime, Kubernetes cluster or Grafana. `DeploymentFilesIT` renders the chart with Helm, runs workers with the rendered arguments, and evaluates each dashboard query on a Prometheus that scrapes them. The image was never built, and the autoscaler's periods are reasoned, not measured.
+
+## Independent test
+
+An independent model tester compared `attest preflight` with a worker's start in ten cases on one broker without ACLs, and preflight created no topic. Both refused missing topics, a compacted input, an unsafe changelog and an unreachable broker, but preflight passed three cases that the worker refused: a second application on the same topics, a shorter `--window` and an added `--input-format`.
+
+`helm template` and `promtool test rules` showed three more defects at that time:
+
+- The disruption budget covers one release, so one release for each zone allows an eviction in every zone at once.
+- An unquoted `applicationId: 20270110` in a values file renders as `2.027011e+07`.
+- `AttestStateDiscarded` misses a wipe that precedes the first scrape of a new series, as for a pod with a new address.

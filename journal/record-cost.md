@@ -66,3 +66,7 @@ At a steady rate, the commit, fetch, control and peer threads take about 2,200, 
 | Rarer checkpoints, or later merges on standbys | Lengthens restarts and failovers |
 | `-XX:UseAVX=2` | 4%, within the noise |
 | Huffman-only gzip for exports | 470 instead of 800 ns a row, but 40.4 instead of 31.8 bytes |
+
+## Independent test
+
+An independent model tester compared a `BatchProcessor` of its own with a Python oracle, on one broker with two workers: two runs of 200,000 records, each with four kills and one deleted state directory. The job had reused buffers, repeated keys, timers, a set and a time to live, and it declined records and threw after its writes and in `prepareBatch`; all results and all 116 dead letters matched. So did two runs of the payments job, each with 360,000 records and six kills, up to 95% retries, one hot merchant, overflow, expiry and unusual IDs.
