@@ -33,6 +33,12 @@ The second kill's tasks went in part to the restarted worker, which had not yet 
 
 That run also showed calls for any broker that timed out: they have no connection while all are busy, so no response restarted their timeouts.
 
+## The floor, and what is still missed
+
+A kill needs a report, a claim with the fence, a barrier, two lookups and one transaction. At 160 ms for an append, and with the steady median of 1.4 s for the transaction and its wait, that is about 2.5 s, against the measured 6.7 s. One traced acquisition of that run had verified its state after 1.2 s and committed after 2.7 s. The rest was not traced.
+
+With one broker, 150 ms for each response, 128 tasks on each of three workers and the empty requests of standbys shared, two kills stalled for 10.2 and 10.3 s, and the returns for 7.7 and 8.1 s. The steady p99 was 1.55 s, and the machine had a load average of about 70. **That misses twice the steady wait.** All lookups for a broker share one connection with one request in flight. A count in that setup showed about twelve kinds, so a turn of the queue takes 2 s, and an acquisition with its first record needs three or four turns in series. Fewer kinds, such as one request for the check of the topic IDs, or a second connection would shorten each turn; neither was tried. A return took 100 s there, because each batch of handovers waits for the last.
+
 ## Three times the capacity
 
 Four workers with a quarter of a core each were offered 3.4 times what they processed, for 20 s. They processed 43,800 events/s each (39,700 in the worst 5 s), and no task moved. The median task waited 14.9 s, and the worst 19.1 s.
