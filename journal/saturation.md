@@ -31,7 +31,9 @@ The same shape on an idle machine with 32 cores, one run with every result check
 
 The second kill's tasks went in part to the restarted worker, which had not yet got its own back. A smaller run then showed a cause that fits: until a process had reached the group's coordinator, each acquisition asked by itself whether `__consumer_offsets` exists. With 150 ms for each response (`attest bench recovery --brokers 1 --partitions 384 --response-delay-ms 150`), 128 such requests held the queue for 19 s. Three restarted workers needed 70 s for their tasks, with 606 repeated claims. With one shared request they needed about 20 s, and repeated none. The large run has not been repeated. [handover.md](handover.md#a-restarted-worker-as-successor) has another cause of the same symptom.
 
-That run also showed calls for any broker that timed out: they have no connection while all are busy, so no response restarted their timeouts.
+The next run showed a second one. Three seconds after its owner's session had changed, and every two minutes, each standby sent an empty request on the connections for claims and for barriers, to keep them open. 128 standbys blocked both for 19 s. A barrier timed out, the coordinator's leader heartbeats stopped, and its healthy worker was declared stalled. At the full shape that is 13 round trips, on every worker that has just seen a failover. These requests are now shared too.
+
+The first run also showed calls for any broker that timed out: they have no connection while all are busy, so no response restarted their timeouts.
 
 ## The floor, and what is still missed
 
@@ -58,6 +60,6 @@ In an overload each stall's cause changes several times a second, and each chang
 
 ## Wrong guesses
 
-- That reading the request path had found every request that is not shared. A count by type in a real run found the worst one in a minute.
+- That reading the request path had found every request that is not shared. A count by type in a real run found one in a minute, and missed the second because it covered only the connection for lookups.
 - That random round trips of up to 700 ms would make a good test. They showed the false cut for one seed in four. `PeakFailureTest` gives one worker a longer queue instead, and fails at once without the change.
 - That a small copy of the shape would do for figures. On four shared cores a commit took 3 to 8 s, which says nothing about the real one.

@@ -335,6 +335,30 @@ class ProtocolFaultIT {
     }
 
     @Test
+    void preparationsOfManyStandbysShareTheirRequests() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real);
+                Log log = connectLog(fixture, cluster)) {
+            fixture.append(log, fixture.getInput(0), "first");
+            AtomicInteger requestCount = new AtomicInteger();
+            cluster.treatments = api -> {
+                if (api == ApiKeys.API_VERSIONS) {
+                    requestCount.incrementAndGet();
+                    Utils.sleep(50);
+                }
+                return Treatment.NONE;
+            };
+            int standbyCount = 400;
+            UUID sessionId = UUID.randomUUID();
+
+            IntStream.range(0, standbyCount).forEach(index -> log.prepareTakeover(fixture.getInput(0), sessionId));
+            fixture.append(log, fixture.getInput(0), "barrier");
+
+            assertThat(requestCount.get()).isBetween(1, standbyCount / 2);
+        }
+    }
+
+    @Test
     void firstLookupsOfGroupOffsetsShareTheirRequests() {
         try (VirtualCluster cluster = createCluster();
                 KafkaFixture fixture = KafkaFixture.createWithTopics(real);

@@ -3,6 +3,7 @@ package dev.attest.log.kafka;
 import dev.attest.log.AppendResult;
 import dev.attest.log.PackedRecords;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.FixedRequest;
 import dev.attest.log.kafka.protocol.RequestLoop;
 import dev.attest.log.kafka.protocol.RequestType;
 import dev.attest.log.kafka.protocol.Route;
@@ -47,6 +48,10 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
 
     record Append(int partition, SimpleRecord record, long maxSizeBytes) {}
 
+    /** Shared, because all standbys of a worker open the same connections at once, and appends would wait for each. */
+    private final FixedRequest<Boolean> emptyRequest =
+            new FixedRequest<>(new ApiVersionsRequest.Builder(), response -> true);
+
     private final RequestLoop loop;
     private final String topic;
     private final ProducerQuota quota;
@@ -66,7 +71,7 @@ final class Appender implements RequestType<Appender.Append, AppendResult> {
     /** Sends a request without effect on each connection that an append to {@code partition} could use. */
     void openConnection(int partition) {
         for (RequestLoop.Policy connection : List.of(policy, getSecondPolicy())) {
-            var unused = loop.execute(createRoute(partition), connection, new ApiVersionsRequest.Builder());
+            var unused = loop.call(createRoute(partition), connection, emptyRequest);
         }
     }
 
