@@ -34,3 +34,7 @@ On 32 cores, 2,048 partitions at 400,000 events/s saturate the brokers: the inpu
 - **The audit is not free there.** One acquisition of the zone's loss waited 2.1 s between its barrier and its verdict, and 113 stall reports named the audit or the outputs' comparison. One run cannot tell how much of the second column's tail is noise.
 - **Catching up.** After all workers had been down for 25 s at 800,000 events/s, the median wait fell by 8 s for each 10 s of input. That is about 4 million events/s for the median task, derived and not counted. The slowest task needed 41 s from the start.
 - The first load on new topics waited 15 to 25 s with both releases. The cause was not traced.
+
+## The second measurement
+
+Its questions: have the changes to restarts, overload and the audit's reads removed the longer tails? What do the checks for added partitions cost with 160 workers? How long is the stall after a power loss, which closes no connection?
