@@ -15,6 +15,8 @@ replicas: 3
 # Before 1.35, install one release for each zone, with this value and a nodeSelector.
 zone: ""
 nodeSelector: {}
+# The budget covers all releases of the application. Kubernetes evicts no pod that has two, so only one release may have it.
+disruptionBudget: true
 
 # For 1.6 billion IDs per worker, standbys included (docs/sizing.md). The worker sizes itself from the memory limit.
 # There is no CPU limit: a throttled worker can miss the failure timeout.

@@ -44,7 +44,7 @@ groups:
         annotations:
           summary: "The worker loses its tasks repeatedly. Check its CPU, its network and the brokers."
       - alert: AttestStateDiscarded
-        expr: sum by (application, instance) (increase(attest_wipes_total[15m])) > 0
+        expr: increase(attest_wipes_total[15m]) > 0 or (attest_wipes_total > 0 unless attest_wipes_total offset 15m)
         labels: { severity: warning }
         annotations:
           summary: "The worker discarded a task's files. Its log has the reason."

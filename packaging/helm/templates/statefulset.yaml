@@ -106,6 +106,7 @@ spec:
         {{- end }}
         resources:
           requests: { storage: {{ .Values.storage.size | quote }} }
+{{- if .Values.disruptionBudget }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -115,4 +116,5 @@ spec:
   # A task has two copies, so an eviction of two workers at once could take both.
   maxUnavailable: 1
   selector:
-    matchLabels: { app: {{ .Release.Name | quote }} }
+    matchLabels: { application: {{ .Values.applicationId | quote }} }
+{{- end }}

@@ -15,7 +15,8 @@ tests:
       - { series: 'attest_tasks_without_standby{application="good"}', values: 0x100 1x20 }
       - { series: 'attest_sessions_ended_total{application="bad"}', values: 0+1x120 }
       - { series: 'attest_sessions_ended_total{application="good"}', values: 0x110 2x10 }
-      - { series: 'attest_wipes_total{application="bad"}', values: 0x110 1x10 }
+      - { series: 'attest_wipes_total{application="bad", instance="old"}', values: 0x110 1x10 }
+      - { series: 'attest_wipes_total{application="bad", instance="new"}', values: _x110 1x10 }
       - { series: 'attest_wipes_total{application="good"}', values: 1x120 }
       - { series: 'attest_changelog_truncations_total{application="bad"}', values: 0x110 1x10 }
       - { series: 'attest_changelog_truncations_total{application="good"}', values: 1x120 }
@@ -38,4 +39,4 @@ tests:
       - expr: count by (application) (ALERTS{alertstate="firing"})
         eval_time: 119m
         exp_samples:
-          - { labels: '{application="bad"}', value: 13 }
+          - { labels: '{application="bad"}', value: 14 }

@@ -136,6 +136,7 @@ class StoreFailureTest {
                 Map.of(
                         "getKeyValueStore", () -> createFake(KeyValueBuffer.class, Map.of()),
                         "getWindowedSet", () -> createFake(WindowedSetBuffer.class, Map.of()),
+                        "startLookups", () -> null,
                         "setExpiryTimeMs", () -> null));
         var topic = new LogDescription.Topic(new UUID(0, 0), List.of(0), 1 << 20);
         return new ApplicationProgram(application, "test")

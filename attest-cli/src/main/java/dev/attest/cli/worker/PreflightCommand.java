@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "preflight",
         description =
-                "Lists every version, topic, setting and ACL that Kafka lacks for the payments job. Use the workers' credentials. Changes nothing.")
+                "Lists every version, topic, setting and ACL that Kafka lacks for the payments job. Use the workers' credentials. Changes nothing, and does not compare the job with an existing application.")
 public final class PreflightCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();

@@ -63,6 +63,9 @@ class DeploymentFilesIT {
                 .contains("HorizontalPodAutoscaler", "PodMonitor", "alert: AttestTaskHalted", "attest.json")
                 .doesNotContain("  replicas:");
         assertThat(runProgram(HELM, "template", CHART).requireExitCode(1)).contains("image must name");
+        assertThat(runProgram(HELM, "template", CHART, "--set=image=attest,applicationId=20270110")
+                        .requireExitCode(1))
+                .contains("applicationId");
     }
 
     @Test
