@@ -38,6 +38,27 @@ The first version searched only the output of a payments job that starts at the 
 | | **Refuse after any committed transaction, if an input has records** | Chosen. A job that shares its output with another transactional producer declares that once |
 | `--start-from-group` | **Count only committed results at or after the group's offsets** | Chosen. An exactly-once predecessor has none, and the plain records of an at-least-once one are ignored. While the old group has members, its offsets move, and nothing counts |
 
+## Results whose input is gone
+
+**Finder:** a model reviewer, who asked why the simulation excused every start as a new application after damage to an input.
+
+**Symptom.** The search needed a result's input record, skipped results before the start position, and exempted empty inputs. After
+the loss of all other evidence, a job whose input had expired or was recreated started as new: totals restarted at 0 and old IDs
+were accepted, without a halt. We had guarded against repeated results, and overlooked that lost state also makes new ones wrong.
+
+**Decision.** Any sampled result refuses a job without a `HELD` input, in each output that no other application writes. Without a
+format, any committed transaction does, also if the inputs are empty. The comparison with the input remains for the other outputs.
+
+| Rejected | Why |
+| --- | --- |
+| Refuse only if the named offset is outside the input's range | A recreated input that has been refilled has another record there |
+| Ignore results before `--start-from` | The option stays in a deployment, and `end` is after every result |
+| Refuse beside another application too | Applications with different inputs may share an output, and a result does not name its topic |
+
+**Cost.** A new application whose output has the results of a deleted application, or of another system, needs `attest reset` or
+`topics.shared.with` once. One test admitted a result of another input that no application explained. That is the state after a
+refill, so the test now has the other application.
+
 ## What remains
 
 Each case needs the loss of the changelog, the control topic, the consumer group, the state flag and the first worker's disk, or a
@@ -47,9 +68,10 @@ wrong ID whose Kafka user cannot read the right application's control topic.
 | --- | --- | --- |
 | The application ran, and retention or compaction removed all its results | It is new, and its output has only expired records of others | Every topic is byte for byte the same. Any recorded evidence is among the lost state. Refusing each input that has records would refuse almost every first start, and the override would become routine |
 | A job with a `HELD` input took over from another system, and added results | It is about to take over, and the output has only the old system's transactions | Both systems write the same format, which attest cannot parse, and the start offsets are known only to the job's own code, after the start. Every healthy handover has this evidence, so a refusal would always be overridden |
+| The application ran, its results' input records are gone, and another application writes the same output, or it has `--start-from-group` | It is new, and the results are the other writer's | A result names neither its application nor its input topic |
 | A few results lie between the samples, among many records of other producers | The output has only those producers' records | Only a read of the whole output does, which can be terabytes before the first result. Any transactional record refuses a job without a format, so this needs plain records there |
 
-**Model review.** Agreed. The third pair is decidable, but not cheaply. On a real broker, three concurrent first starts, and a second
+**Model review,** before the third pair was added. Agreed. The last pair is decidable, but not cheaply. On a real broker, three concurrent first starts, and a second
 ID after the loss of the first one's control topic or of all its topics, were refused.
 
 **Tests.** `FirstStartAdmissionTest`, `LostTopicsTest`, and the mutations `first-start-*`.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -23,8 +24,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for a committed result of a record that an input still has, unless the application was reset. Without a {@link ResultFormat},
- * any record of a committed transaction can be one. It samples each
+ * Looks for a committed result of this application, unless it was reset. In {@code exclusiveOutputs} any result counts, because
+ * its input record can have expired or been deleted. In other outputs it must belong to a record that an input still has.
+ * Without a {@link ResultFormat}, any record of a committed transaction can be a result. The search samples each
  * output partition at exponentially growing distances from its end, so its cost is logarithmic in the partition's size.
  */
 final class ExistingResultSearch {
@@ -39,12 +41,12 @@ final class ExistingResultSearch {
 
     private final Log log;
     private final List<String> inputs;
+    private final Set<String> exclusiveOutputs;
     private final Identity actual;
     private final @Nullable ResultFormat format;
     private final ToLongFunction<TopicPartition> startOffsets;
     private final Scheduling scheduling;
-    private final Request<Boolean> isExempt;
-    private final Iterator<TopicPartition> partitions;
+    private final Request<Iterator<TopicPartition>> remainingPartitions;
     private final List<Request<Optional<String>>> searches = new ArrayList<>();
     private @Nullable String finding;
 
@@ -52,6 +54,7 @@ final class ExistingResultSearch {
             Log log,
             List<String> inputs,
             List<String> outputs,
+            Set<String> exclusiveOutputs,
             Identity actual,
             @Nullable ResultFormat format,
             ToLongFunction<TopicPartition> startOffsets,
@@ -59,15 +62,20 @@ final class ExistingResultSearch {
         this.startOffsets = startOffsets;
         this.log = log;
         this.inputs = inputs;
+        this.exclusiveOutputs = exclusiveOutputs;
         this.actual = actual;
         this.format = format;
         this.scheduling = scheduling;
-        isExempt = new Request<>(
+        remainingPartitions = new Request<>(
                 "read the state flag and the offsets of the inputs",
                 scheduling,
                 () -> log.isStateFlagCleared()
-                        .thenCombine(hasInputRecords(), (wasReset, hasInput) -> wasReset || !hasInput));
-        partitions = streamPartitions(outputs).iterator();
+                        .thenCombine(
+                                hasInputRecords(),
+                                (wasReset, hasInput) -> streamPartitions(outputs)
+                                        .filter(output ->
+                                                !wasReset && (hasInput || exclusiveOutputs.contains(output.topic())))
+                                        .iterator()));
     }
 
     private Stream<TopicPartition> streamPartitions(List<String> topics) {
@@ -86,7 +94,7 @@ final class ExistingResultSearch {
 
     /** Returns whether the search has ended. */
     boolean poll() {
-        if (!isExempt.poll()) {
+        if (!remainingPartitions.poll()) {
             return false;
         }
         for (var search : List.copyOf(searches)) {
@@ -95,9 +103,10 @@ final class ExistingResultSearch {
                 finding = search.getResult().orElse(finding);
             }
         }
-        if (finding != null || isExempt.getResult()) {
+        if (finding != null) {
             return true;
         }
+        Iterator<TopicPartition> partitions = remainingPartitions.getResult();
         while (searches.size() < MAX_CONCURRENT_PARTITION_COUNT && partitions.hasNext()) {
             TopicPartition output = partitions.next();
             searches.add(new Request<>(
@@ -166,7 +175,12 @@ final class ExistingResultSearch {
                 search = continueUnlessFound(search, () -> compareWithInput(format, result, input));
             }
         }
-        return search;
+        Optional<String> unmatchedResult = results.stream()
+                .map(Sample::record)
+                .filter(result -> exclusiveOutputs.contains(result.topic()))
+                .findFirst()
+                .map(result -> describePosition(result) + " can be the result of an earlier record of " + inputs);
+        return search.thenApply(found -> found.or(() -> unmatchedResult));
     }
 
     private static String describePosition(ConsumerRecord<byte[], byte[]> record) {

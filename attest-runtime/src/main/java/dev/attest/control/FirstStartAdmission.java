@@ -7,6 +7,7 @@ import dev.attest.log.Topics;
 import dev.attest.program.Program;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,10 @@ final class FirstStartAdmission {
     private final String applicationId;
     private final List<String> inputs;
     private final List<String> outputs;
+
+    /** The outputs whose results neither another application nor the old system of a handover explains. */
+    private final Set<String> exclusiveOutputs;
+
     private final boolean hasHeldInput;
     private final Identity actual;
     private final FirstStartOptions options;
@@ -58,6 +63,7 @@ final class FirstStartAdmission {
         outputs = topics.outputs().stream()
                 .filter(topic -> !topics.managed().contains(topic))
                 .toList();
+        exclusiveOutputs = new HashSet<>(hasHeldInput || inputs.isEmpty() ? List.of() : outputs);
     }
 
     /**
@@ -91,6 +97,7 @@ final class FirstStartAdmission {
             if (!other.pollControlTopic()) {
                 return false;
             }
+            exclusiveOutputs.removeIf(other::writesTopic);
             refusal = findConflict(other);
             other = null;
         }
@@ -131,7 +138,8 @@ final class FirstStartAdmission {
             return true;
         }
         if (results == null) {
-            results = new ExistingResultSearch(log, inputs, outputs, actual, format, startOffsets, scheduling);
+            results = new ExistingResultSearch(
+                    log, inputs, outputs, exclusiveOutputs, actual, format, startOffsets, scheduling);
         }
         if (!results.poll()) {
             return false;
@@ -140,8 +148,8 @@ final class FirstStartAdmission {
         if (finding != null) {
             refusal = finding
                     + ", so this new application could repeat results. Check application.id. If the application's"
-                    + " topics were lost, start a worker that has its disk, or restore a backup (docs/runbook.md). To write"
-                    + " all results again, run 'attest reset' first. If another system wrote that record, give any name of it in "
+                    + " topics were lost, start a worker that has its disk, run 'attest restore', or restore a backup"
+                    + " (docs/runbook.md). To start without its state, run 'attest reset' first. If another system wrote that record, give any name of it in "
                     + AttestConfig.TOPICS_SHARED_WITH;
         }
         return true;

@@ -23,7 +23,6 @@ final class Assumptions {
     private final Environment environment;
     private final SimulatedCluster cluster;
     private final Fleet fleet;
-    private boolean hasLostInput;
     private boolean looksNew;
     private boolean hasStartedAsNew;
 
@@ -48,14 +47,13 @@ final class Assumptions {
                 .getProgram()
                 .retainDeadLetterTopic(Set.of())
                 .getTopics();
-        boolean hasMatchingResults = !hasLostInput
-                && topics.outputs().stream()
-                        .filter(topic -> !topics.managed().contains(topic))
-                        .anyMatch(this::hasRecords);
+        boolean hasResults = topics.outputs().stream()
+                .filter(topic -> !topics.managed().contains(topic))
+                .anyMatch(this::hasRecords);
         looksNew |= !cluster.isStateFlagSet()
                 && cluster.getGroupOffsets().isEmpty()
                 && !hasRecords(topics.getChangelog())
-                && !hasMatchingResults;
+                && !hasResults;
     }
 
     private boolean hasRecords(String topic) {
@@ -145,9 +143,7 @@ final class Assumptions {
 
     void observeEvent(Event event) {
         observeLostCommits(event);
-        if (event instanceof Event.LogDamaged damaged) {
-            hasLostInput |= damaged.kind().matches("(TRUNCATE|TRIM|DELETE|MIRROR)_INPUT");
-        } else if (event instanceof Event.IncidentEnded) {
+        if (event instanceof Event.IncidentEnded) {
             inspectCluster();
         } else if (event instanceof Event.LogRepaired) {
             looksNew = false;

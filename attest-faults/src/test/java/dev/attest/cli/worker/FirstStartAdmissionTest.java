@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.Partitioner;
+import dev.attest.api.StartPosition;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord;
@@ -18,6 +19,7 @@ import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.payments.ImportContent;
+import dev.attest.payments.InputFormats;
 import dev.attest.payments.PaymentResults;
 import dev.attest.payments.Payments;
 import dev.attest.program.Program;
@@ -36,6 +38,7 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** The first start of a payments application is refused if it would repeat results. {@code FirstStartIT} uses real workers. */
@@ -48,6 +51,7 @@ class FirstStartAdmissionTest {
     private ResultFormat resultFormat = new PatternResultFormat(
             PaymentResults.RESULT_PATTERN, PaymentResults::parsePaymentId, ImportContent::findTakeoverOffsets, null);
     private boolean isHeld;
+    private StartPosition start = StartPosition.OLDEST;
 
     FirstStartAdmissionTest() {
         createCluster(1);
@@ -138,13 +142,76 @@ class FirstStartAdmissionTest {
     }
 
     @Test
-    void abortedResultsAndThoseOfAnotherInputAreAccepted() {
+    void abortedResultsAreAccepted() {
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");
         appendResult("p-1").abort();
-        appendResult("p-2").commit();
+        cluster.append(createRecord("output", "another producer's record"));
         scheduler.runFor(100);
         assertAdmitted(host);
+    }
+
+    @Test
+    void resultsOfAnotherApplicationWithAnotherInputAreAccepted() {
+        assertAdmitted(new Host("other", "other-input", "output"));
+        appendResult("p-2").commit();
+        assertAdmitted(new Host("without-input", "empty-input", "output"));
+
+        Host host = new Host("app", "input", "output");
+        appendPayment("p-1");
+        assertAdmitted(host);
+    }
+
+    @Test
+    void resultOfAnExpiredPaymentCausesARefusalUntilAReset() {
+        Host host = new Host("app", "input", "output");
+        appendPayment("p-1");
+        appendResult("p-1").commit();
+        appendPayment("p-2");
+        scheduler.runFor(100);
+        cluster.getPartition(new TopicPartition("input", LAST_PARTITION)).deleteBefore(1);
+        assertRefused(host, "offset 0 of output-39 can be the result of an earlier record of [input]");
+        assertThat(host.refusal).contains("attest reset", "attest restore", "topics.shared.with");
+
+        assertThat(scheduler.runUntil(cluster.connect("app").clearStateFlag()::isDone, 1_000))
+                .isTrue();
+        assertAdmitted(new Host("app", "input", "output"));
+    }
+
+    @Test
+    void resultOfARecreatedInputCausesARefusalWhetherItIsEmptyOrRefilled() {
+        Host host = new Host("app", "input", "output");
+        appendResult("p-1").commit();
+        assertRefused(host, "can be the result of an earlier record of [input]");
+
+        appendPayment("p-2");
+        assertRefused(new Host("app", "input", "output"), "can be the result of an earlier record of [input]");
+        assertAdmitted(new Host("app", "input", "output", "another-system"));
+    }
+
+    @Test
+    void resultBeforeTheStartPositionCausesARefusal() {
+        start = StartPosition.END;
+        Host host = new Host("app", "input", "output");
+        appendPayment("p-1");
+        appendResult("p-1").commit();
+        assertRefused(host, "can be the result of an earlier record of [input]");
+    }
+
+    @Test
+    void takeoverAcceptsResultsWhosePaymentsAreGone() {
+        isHeld = true;
+        Host host = new Host("app", "input", "output");
+        appendResult("p-1").commit();
+        assertAdmitted(host);
+    }
+
+    @Test
+    void jobWithoutAResultFormatIsRefusedAlsoIfItsInputIsEmpty() {
+        resultFormat = null;
+        Host host = new Host("app", "input", "output");
+        appendResult("p-1").commit();
+        assertRefused(host, "offset 0 of output-39 is committed, and can be a result of [input]");
     }
 
     @Test
@@ -266,7 +333,9 @@ class FirstStartAdmissionTest {
         Host(String id, String input, String output, String... sharingIds) {
             super(scheduler);
             Program program = new ApplicationProgram(
-                    Payments.createApplication(input, output, Duration.ofDays(7), Partitioner.LEARNED, isHeld), id);
+                    Payments.createApplication(
+                            input, output, Duration.ofDays(7), Partitioner.LEARNED, isHeld, InputFormats.PLAIN, start),
+                    id);
             Topics topics = program.getTopics();
             Set<String> existing =
                     cluster.describeTopics(topics.listAll()).topics().keySet();
