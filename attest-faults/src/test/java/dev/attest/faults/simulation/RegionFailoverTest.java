@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.api.Partitioner;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -168,6 +169,27 @@ class RegionFailoverTest {
 
     @Test
     void otherProducerWhoseFirstRecordHasAMirroredResultIsAPrintedLoss() {
+        resendPaymentWhoseResultAloneIsMirrored();
+        expectPlan(Loss.Kind.MISSING_RESULTS);
+    }
+
+    @Test
+    @KnownBug("results after the resend")
+    void resendAfterTheMirrorHasStoppedGetsItsOwnResult() {
+        resendPaymentWhoseResultAloneIsMirrored();
+        run.target.isMirrorFirst = true;
+        run.stopSource();
+        int mirroredCount = run.target.readRecords(Region.OUTPUT, 0).size();
+
+        restoreTasks();
+        run.runFor(10_000);
+
+        assertThat(run.target.readRecords(Region.OUTPUT, 0).size())
+                .as("results after the resend")
+                .isEqualTo(mirroredCount + 1);
+    }
+
+    private void resendPaymentWhoseResultAloneIsMirrored() {
         mirrorUpToSnapshot();
         processWithoutSnapshot(100);
         run.mirrorTopic(Region.OUTPUT, 100);
@@ -177,7 +199,6 @@ class RegionFailoverTest {
                 .findFirst()
                 .orElseThrow();
         run.target.getCluster().append(run.ledger.createCoincidentPayment(number));
-        expectPlan(Loss.Kind.MISSING_RESULTS);
     }
 
     private void restoreWithoutResultFormat(String... acceptedHashes) {
@@ -387,6 +408,16 @@ class RegionFailoverTest {
     @ParameterizedTest
     @CsvSource({"true, 0", "true, 20", "false, 0"})
     void secondRegionCanBeRestoredInPlace(boolean hasOwnSnapshot, int laterCount) {
+        restoreSecondRegionInPlace(hasOwnSnapshot, laterCount, /* finalCount= */ laterCount);
+    }
+
+    @Test
+    @KnownBug("missing results")
+    void taskWhoseLastRecordWasSkippedIsRestoredInPlaceWithoutALoss() {
+        restoreSecondRegionInPlace(/* hasOwnSnapshot= */ true, /* laterCount= */ 20, /* finalCount= */ 0);
+    }
+
+    private void restoreSecondRegionInPlace(boolean hasOwnSnapshot, int laterCount, int finalCount) {
         mirrorUpToSnapshot();
         processWithoutSnapshot(100);
         run.mirrorTopic(Region.OUTPUT, 100);
@@ -402,7 +433,7 @@ class RegionFailoverTest {
         if (hasOwnSnapshot) {
             run.bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
             takeSnapshot();
-            processWithoutSnapshot(laterCount);
+            processWithoutSnapshot(finalCount);
         }
         run.target.getCluster().createTopic(run.target.environment.getTopics().getChangelog(), 1, 1 << 20);
         run.target.stopWorkers();
