@@ -122,7 +122,7 @@ The other changes are as strict or stricter, including those for the [surviving 
 
 An independent model reviewer read the changes to the oracle, invariants, simulated operator and existing tests after cda71dce. Of the earlier ones it read most of those that their authors had listed. It ran no campaign, mutation or integration test, and replayed none of the seeds behind a change. Nobody has reviewed its own changes below.
 
-**Hid a bug.** `Assumptions` ignored the output's results after any damage to an input, although the documented assumption only needs those results. A first start after the loss of all state was admitted if their input records had expired, so totals restarted at 0. A refusal is a safe default, so this is no valid assumption. `FirstStartAdmissionTest` shows it.
+**Hid a bug.** `Assumptions` ignored the output's results after any damage to an input, although the documented assumption only needs those results. A first start after the loss of all state was admitted if their input records had expired, so totals restarted at 0. A refusal is a safe default, so this is no valid assumption. It is [fixed](second-application.md#results-whose-input-is-gone), except beside another application, and the exemption is deleted.
 
 **Needlessly loose, and narrowed.** `DamageSimulationTest` still passes.
 
@@ -144,3 +144,5 @@ An independent model reviewer read the changes to the oracle, invariants, simula
 - `InputGrowthIT` and `UnreachableBrokerIT` limit only the load's producer to one request in flight. `SlowWorkerTest` permits 2 s for each stall report. `TruncationDelayTest` omits timestamps that pin the rebuild start.
 
 **As strict.** `StuckTransactionTest` and `TornTransactionTest`'s burst changed their timing to reach the same state, which their assertions require. `CommitCycleTest`'s load follows a threshold that rose from 15 to 25 ms. `StageBacklogTest` expects the documented time of a handler's record. Also `TornShares`, `History`, `TaskChecker`, the tests that only gained `uses`, and the refreshed mutations. `ChangelogSufficesForRebuild` is stricter.
+
+**Up to b8208ee2.** The failover tests accept the loss that doubts the mirror's producer IDs, and `ResultAlignmentTest` passes `--results-match` after a new refusal. Both follow a more cautious product, and still require exact results. But no seeded failover uses `--mirror-first`, and `FailoverRun` avoids a resend as a producer's first record. That resend loses its `duplicate` result with the option. It looks like a mirror with a new producer ID, yet it is no valid assumption: printing the loss is a safe default, and the input's end offsets when the mirror stops would decide it. It is a known issue.

@@ -74,4 +74,7 @@ wrong ID whose Kafka user cannot read the right application's control topic.
 **Model review,** before the third pair was added. Agreed. The last pair is decidable, but not cheaply. On a real broker, three concurrent first starts, and a second
 ID after the loss of the first one's control topic or of all its topics, were refused.
 
+A later model reviewer agreed to the third pair only for `--start-from-group`, where every healthy takeover has that evidence. Beside
+another application, a refusal that `topics.shared.with` overrides is a safe default, so that case is a known issue.
+
 **Tests.** `FirstStartAdmissionTest`, `LostTopicsTest`, and the mutations `first-start-*`.
