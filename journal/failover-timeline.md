@@ -19,13 +19,13 @@ Medians in ms, from the line `Task 3 acquired; steps in ms`. Each step is its ow
 
 So the audit adds about 8 ms on separate machines. The acquisition is half of the stall; the rest is the age of the input that the victim had not committed, the detection and the markers. A stall of 40% of 0.71 s would be shorter than the longest steady wait, so that target depends on the commit cycle first.
 
-At peak, no step waits for Kafka as much as for the new owner's only core. A round of the task thread took 16 ms and more, and an acquisition needs about ten. Its first failover also loaded 250 classes, most of them lambdas.
+At peak the new owner's only core is shared with its other tasks. A round of the task thread took 16 ms and more, and an acquisition needs about ten. Its first failover also loaded 250 classes, most of them lambdas.
 
 ## Changes
 
 | Change | Gain by itself |
 | --- | --- |
-| Until a new owner has caught up, rounds are short and its input has eight times the weight of the other tasks'. Its first audit waits as long | Not timed alone. A long restore keeps its former share, so that a rebuild does not slow the others |
+| **Removed:** until a new owner has caught up, rounds are short and its input has eight times the weight of the other tasks'. Its first audit waits as long (`experiments/recovery-priority`) | A loss. One build with and without it, alternately, on five one-core workers at 200,000 events/s: kills stalled for 812, 985 and 625 ms with it, and 516, 581 and 392 ms without. Returns took 441 to 1,098 ms, and 388 to 1,000 |
 | A standby rehearses the audit's reads, and the fence's request to the leaders | A first failover loads 90 to 103 classes instead of 250 (single runs; about 70 of the 250 were a coordinator's). Not timed alone |
 | A watcher waits at most 500 ms for a refutation. It had waited as long as its suspicion took, which is the whole outage if the worker failed with the control topic's leader | In the simulation, the worker is replaced under 0.6 s after an outage of 2.5 s, instead of 2.2 to 2.3 s. A worker that is cut off from its watcher and also slow to reconnect can now get a wrong verdict |
 
@@ -51,7 +51,23 @@ So half of the stall is the price of the optimizing compiler: its own time, and 
 
 When all workers restart, the first one declares the others dead after 1 s, and also takes the tasks of its standbys. On 160 machines that gave 2,821 acquisitions of 2,048 tasks. A longer wait would delay every start after which a worker stays away, and was not tried.
 
+## Against 0.3.0
+
+Three alternating runs of `attest bench recovery --live-ids 100000 --rates 2500 --cores-per-worker 1`, each series on four to six cores, beside the runs at 200,000 events/s. This release still had the removed priority. Each kill is a first failover of workers that are seconds old, so the figures are far above the manual's.
+
+| Longest wait, s | 0.3.0 | This release |
+| --- | --- | --- |
+| Kill | 0.38, 0.52, 0.50 | 0.45, 0.63, 0.59 |
+| Pause | 0.66, 0.59, 0.75 | 0.72, 0.61, 0.78 |
+| Restart without a standby, medians of four | 3.60, 2.65, 2.71 | 3.82, 3.92, 3.59 |
+| All workers restarted | 2.67, 2.71, 2.61 | 3.01, 3.53, 4.32 |
+| A broker and a worker paused | 8.24, 4.63, 4.58 | 7.44, 8.00, 7.44 |
+| A plain producer meanwhile | 4.63, 3.50, 6.80 | 6.49, 4.37, 9.74 |
+
+No row has improved, and kills and restarts are slower. How much of that was the priority is not measured. The zone's figures vary too much to show the shorter wait for a refutation.
+
 ## Wrong guesses
 
+- That a new owner's tasks should outrank the others. The priority was merged before it was timed, and the acquisitions did not even get faster: their first commits ended after 217 to 559 ms instead of 189 to 228. The cause was not traced.
 - That a fence of 340 ms in local runs was the client's first request to the leaders. It remained after the warm-up, and was 35 to 87 ms with brokers on their own cores. Its cause was not established; the broker was new and shared one core.
 - That the first audit could be postponed with `max`. The monotonic clock can be negative, so in the simulation no audit ran at all.

@@ -208,15 +208,8 @@ public final class TaskAudit {
 
     /** Returns whether the task may run. Throws {@link LogDamageException} if it has lost results. */
     public boolean pollAcquisition() {
-        postponeRound();
+        nextRoundMs = Clock.computeNextTickMs(scheduling.getNowMs() + TICK_MS, TICK_MS);
         return pollRound(WAIT_TIMEOUT_MS + acquisitionAllowanceMs);
-    }
-
-    /** Keeps the first round, which reads the changelog since the last checkpoint, out of a recovery. An election still starts it. */
-    public void postponeRound() {
-        if (nextRoundMs != Long.MIN_VALUE) {
-            nextRoundMs = Clock.computeNextTickMs(scheduling.getNowMs() + TICK_MS, TICK_MS);
-        }
     }
 
     /** Updates {@link #epochsByTopic}, and gives whether all leaders have answered within half of {@link #WAIT_TIMEOUT_MS} and {@code allowanceMs}. */

@@ -18,10 +18,6 @@ final class RoleTracker {
         return role.isOwner();
     }
 
-    boolean isRecovering() {
-        return role == CopyRole.RECOVERING;
-    }
-
     CopyRole updateRole(boolean isOwner, boolean isPlaced, Phase phase, long nowMs) {
         ActiveTask task = phase instanceof Phase.Running running ? running.task() : null;
         if (!isOwner) {

@@ -160,12 +160,6 @@ public final class Task {
         return phase instanceof Running;
     }
 
-    /** Returns whether the task is being acquired, or has not yet processed the input that waited for that. It ends in bounded time. */
-    public boolean isRecovering() {
-        return roles.isRecovering()
-                && (phase instanceof Running running ? !running.task().hasCaughtUp() : phase instanceof Acquiring);
-    }
-
     /**
      * Returns whether the task's wakeups and deadlines cover all that it waits for, apart from periodic maintenance.
      * Otherwise it also polls what the tasks share, such as the commit cycle.
@@ -456,9 +450,6 @@ public final class Task {
     private Phase advanceRunning(ActiveTask task, TaskHost host) {
         if (task.getClaim().poll() == SessionClaim.Status.FAILED || task.needsVerification()) {
             return leavePhase(null, host);
-        }
-        if (isRecovering()) {
-            task.getAudit().postponeRound();
         }
         // Moving tasks off a disk that is only slow would overload the next one.
         if ((task.processInput() || copy.pollDiskProgress())

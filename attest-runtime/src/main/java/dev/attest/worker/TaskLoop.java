@@ -233,11 +233,6 @@ final class TaskLoop extends Loop {
         }
 
         @Override
-        boolean isRecovering() {
-            return task.isRecovering();
-        }
-
-        @Override
         public CommitCycle getCommitCycle() {
             return cycle;
         }

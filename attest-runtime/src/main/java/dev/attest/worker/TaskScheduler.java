@@ -32,9 +32,6 @@ final class TaskScheduler {
     /** The changelog that an owner reads after its claim as {@link Role#REPLAYING_OWNER}. */
     private static final long MAX_REPLAY_BYTES = 1 << 20;
 
-    /** While a task recovers, the other roles get this fraction of their quanta, so rounds are short (journal/failover-timeline.md). */
-    private static final int RECOVERY_QUANTUM_DIVISOR = 8;
-
     /** A pause of the process must not exclude a role for long. */
     private static final long MAX_DEBT_MICROS = 50_000;
 
@@ -50,8 +47,6 @@ final class TaskScheduler {
     private static final long BACKLOG_IDLE_INTERVAL_MS = 50;
 
     private enum Role {
-        /** The input that has waited for an acquisition is older than any other. */
-        RECOVERING(16_000, 2_000),
         /** A turn is in proportion to the input lag, so that tasks with different rates catch up together. */
         RUNNING(16_000, 2_000),
         /** Long turns keep a task's keys in the CPU cache, and give a commit fewer parts (journal/backlog.md). */
@@ -70,7 +65,7 @@ final class TaskScheduler {
         }
 
         boolean isProcessing() {
-            return this == RECOVERING || this == RUNNING || this == BACKLOG;
+            return this == RUNNING || this == BACKLOG;
         }
     }
 
@@ -81,7 +76,6 @@ final class TaskScheduler {
     private final Map<Role, RoleQueue> queuesByRole = new EnumMap<>(Role.class);
     private final RoleQueue[] queues;
     private int restoreFactor = 1;
-    private boolean hasRecovery;
 
     /** {@code clockMs} reads the monotonic time. No task processes input while {@code isBufferFull}. */
     TaskScheduler(Scheduling loop, LongSupplier clockMs, BooleanSupplier isBufferFull) {
@@ -111,12 +105,10 @@ final class TaskScheduler {
         for (RoleQueue queue : queues) {
             queue.addQuantum();
         }
-        hasRecovery = false;
         for (Entry entry : entries) {
             if (areAllDue || entry.isDue()) {
                 stepEntry(entry);
             }
-            hasRecovery |= entry.isRecovering();
         }
         boolean hasWaitingInput = false;
         for (RoleQueue queue : queues) {
@@ -131,10 +123,6 @@ final class TaskScheduler {
             }
         }
         return hasWaitingInput;
-    }
-
-    private RoleQueue getQueue(Role role) {
-        return Objects.requireNonNull(queuesByRole.get(role));
     }
 
     private void stepEntry(Entry entry) {
@@ -179,18 +167,7 @@ final class TaskScheduler {
 
         void addQuantum() {
             long quantumMicros = role.quantumMicros * (role.compareTo(Role.RESTORING_OWNER) < 0 ? 1 : restoreFactor);
-            deficitMicros = Math.max(-MAX_DEBT_MICROS, Math.min(0, deficitMicros))
-                    + quantumMicros / (hasRecovery && yieldsToRecovery() ? RECOVERY_QUANTUM_DIVISOR : 1);
-        }
-
-        /** A long restore keeps its share beside the running tasks, and beside the recovering ones. */
-        private boolean yieldsToRecovery() {
-            return switch (role) {
-                case RECOVERING, REPLAYING_OWNER -> false;
-                case RESTORING_OWNER ->
-                    restoreFactor == 1 && !getQueue(Role.RECOVERING).isRunnable();
-                default -> true;
-            };
+            deficitMicros = Math.max(-MAX_DEBT_MICROS, Math.min(0, deficitMicros)) + quantumMicros;
         }
 
         boolean requestSlice(Entry entry, long lag) {
@@ -218,7 +195,7 @@ final class TaskScheduler {
 
         private long computeTurnMicros(long lag) {
             double factor = switch (role) {
-                case RECOVERING, RUNNING -> Math.max(0.25, Math.min(4, lag / Math.max(1, meanLag)));
+                case RUNNING -> Math.max(0.25, Math.min(4, lag / Math.max(1, meanLag)));
                 case BACKLOG -> 1;
                 default -> restoreFactor;
             };
@@ -237,7 +214,7 @@ final class TaskScheduler {
         private Entry endTurn(long excessMicros) {
             Entry entry = waiting.removeFirst();
             turnUsedMicros = 0;
-            if (role == Role.RECOVERING || role == Role.RUNNING) {
+            if (role == Role.RUNNING) {
                 entry.debtMicros = waiting.isEmpty() ? 0 : excessMicros;
                 turnUsedMicros = waiting.isEmpty() ? 0 : waiting.getFirst().debtMicros;
             }
@@ -279,14 +256,10 @@ final class TaskScheduler {
         /** Does slices of work for as long as it has some and they are granted. A denied task is stepped again. */
         abstract void stepTask();
 
-        /** Returns whether the task is being acquired, or has not yet processed the input that waited for that. */
-        abstract boolean isRecovering();
-
         final boolean requestProcessing(long inputLag) {
             fetchedLag = inputLag > previousLag ? inputLag : fetchedLag;
             previousLag = inputLag;
-            Role role = isRecovering() ? Role.RECOVERING : Role.RUNNING;
-            return requestSlice(inputLag < Cursor.MIN_BACKLOG_OFFSETS ? role : Role.BACKLOG, fetchedLag);
+            return requestSlice(inputLag < Cursor.MIN_BACKLOG_OFFSETS ? Role.RUNNING : Role.BACKLOG, fetchedLag);
         }
 
         final boolean requestRestore(boolean isOwner) {
@@ -314,7 +287,7 @@ final class TaskScheduler {
         }
 
         private boolean requestSlice(Role role, long lag) {
-            lastQueue = scheduler.getQueue(role);
+            lastQueue = Objects.requireNonNull(scheduler.queuesByRole.get(role));
             return lastQueue.requestSlice(this, lag);
         }
 

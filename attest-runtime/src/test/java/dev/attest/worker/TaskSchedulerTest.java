@@ -117,32 +117,6 @@ class TaskSchedulerTest implements Scheduling {
     }
 
     @Test
-    void recoveringTaskGetsMostOfTheThread() {
-        FakeTask running = new FakeTask(Work.INPUT, 1, 1);
-        FakeTask standby = new FakeTask(Work.STANDBY_CHANGELOG, 0, 1);
-        FakeTask recovering = new FakeTask(Work.INPUT, 1, 1);
-        runRounds(1);
-        recovering.isRecovering = true;
-        runRounds(2);
-        List.of(running, standby, recovering).forEach(task -> task.workedMs = 0);
-        runRounds(100);
-        assertThat(List.of(running.workedMs, standby.workedMs, recovering.workedMs))
-                .containsExactly(200L, 25L, 1_600L);
-    }
-
-    @Test
-    void acquisitionShortensTheRoundsButGivesARebuildNoLargerShare() {
-        FakeTask running = new FakeTask(Work.INPUT, 1, 1);
-        FakeTask owner = new FakeTask(Work.OWNER_CHANGELOG, 0, 1);
-        owner.chargeBytes(1 << 20);
-        owner.isRecovering = true;
-        runRounds(1);
-        List.of(running, owner).forEach(task -> task.workedMs = 0);
-        runRounds(100);
-        assertThat(List.of(running.workedMs, owner.workedMs)).containsExactly(200L, 50L);
-    }
-
-    @Test
     void fullBufferKeepsTheOrderAndSchedulesNoStep() {
         List<FakeTask> tasks = addRunningTasks(BACKLOG, BACKLOG);
         runRounds(16);
@@ -207,7 +181,6 @@ class TaskSchedulerTest implements Scheduling {
         long remainingSliceCount = Long.MAX_VALUE;
         long workedMs;
         int stepCount;
-        boolean isRecovering;
 
         FakeTask(Work work, long lag, long sliceMs) {
             super(scheduler);
@@ -215,11 +188,6 @@ class TaskSchedulerTest implements Scheduling {
             this.lag = lag;
             this.sliceMs = sliceMs;
             scheduler.addEntry(this);
-        }
-
-        @Override
-        boolean isRecovering() {
-            return isRecovering;
         }
 
         @Override

@@ -127,13 +127,7 @@ class TornTransactionTest extends LoadedFleetTestBase {
         startWorkers(1, 0, taskCount, 10_000);
         producer.stop();
         runFor(2_000);
-        // An idle thread commits at once. The next commit waits for its interval, and so has the input of all tasks.
-        producer.appendTo(0);
-        runFor(30);
-        for (int index = 0; index < 20; index++) {
-            producer.appendToAll();
-        }
-        runFor(2_000);
+        commitOneTransactionOfAllTasks();
         fleet.machines().get(0).setEnabled(false);
         fleet.crashAll(false);
         runFor(1_000);
@@ -492,6 +486,28 @@ class TornTransactionTest extends LoadedFleetTestBase {
         fleet.machines().get(0).setEnabled(false);
         fleet.crashAll(false);
         runFor(1_000);
+    }
+
+    /** An idle thread commits its first input at once, so the input follows another commit. The next can still divide it. */
+    private void commitOneTransactionOfAllTasks() {
+        long transactionCount = 0;
+        for (int attempt = 0; attempt < 20 && transactionCount != 1; attempt++) {
+            long idleEnd = getOutput().getOffsets().end();
+            producer.appendTo(0);
+            assertThat(scheduler.runUntil(() -> getOutput().getLastStableOffset() > idleEnd, 2_000))
+                    .isTrue();
+            long startOffset = getOutput().getOffsets().end();
+            for (int index = 0; index < 20; index++) {
+                producer.appendToAll();
+            }
+            runFor(2_000 + 7L * attempt);
+            transactionCount = getOutput().listBatchHeaders(startOffset).stream()
+                    .filter(batch -> !batch.isMarker())
+                    .map(batch -> batch.getTransactionId())
+                    .distinct()
+                    .count();
+        }
+        assertThat(transactionCount).as("transactions of the last input").isOne();
     }
 
     private void stopWorkerAfterCommit() {
