@@ -28,6 +28,12 @@ The store `#erasures` is added only when a task first needs it. A store in every
 
 A deletion is one more entry in a new run, and an idle store never merges. In the test, 1,000 other totals kept the erased one in the oldest run. Each copy now merges all runs of its key-value stores when `#erasures` grows. The manifest has no flag for that, so each opening of such a copy repeats the merge if the store has several runs.
 
+## Leaving the changelog
+
+Without snapshots, the total stayed in the changelog for longer than the documented window. `ErasureTest` allows 120 s for a window of 60 s, and failed after an unrelated change of timing. I suspected the audit, but its offset followed the rebuild start within 2 s. The totals' sweep held it back: a sweep was due only after new data of half the store's size plus the slack, so it ran from second 91 to 119.
+
+An erasure now makes a sweep due at once, or after the one in progress. The same run truncates at second 65. Each erasure therefore writes its task's key-value stores to the changelog once more, within the [sweep budget](sweep-budget.md). The request is not stored: repeating it at each opening, like the merge, would cost a sweep for every restart. A sweep advances only with commits, so the documented bound now names the input that it needs.
+
 ## Limits
 
 - A record in a repartition stage precedes the call, but reaches its task after the erasure. That needs one round for each stage, so such applications are refused.

@@ -51,6 +51,9 @@ public final class KeyValueTable implements Table {
     private boolean wasOwner;
     private boolean hasUnflushedPurge;
 
+    /** The last applied commit at the latest {@link #requestPurge}, or 0. Not stored. */
+    private long purgeSequence;
+
     private KeyValueTable(TableContext context, FileSystem fileSystem, long seed) {
         this.context = context;
         committed = new CommittedEntries(context, fileSystem, seed);
@@ -158,8 +161,9 @@ public final class KeyValueTable implements Table {
         return committed;
     }
 
-    /** Makes merges remove every deleted or replaced entry so far from the files. */
+    /** Makes merges remove every deleted or replaced entry so far from the files, and a sweep free their commits. */
     public void requestPurge() {
+        purgeSequence = lastSequence;
         if (lastSequence == 0) {
             committed.runs.requestFullMerge();
         } else {
@@ -277,7 +281,14 @@ public final class KeyValueTable implements Table {
         SweepState next = getLayers().seal(entries, open -> {
             int deltaBytes = entries.getLength();
             open.advanceSweep(
-                    context, commit, committed, otherBytes + deltaBytes, windowStartSequence, maxSweptBytes, entries);
+                    context,
+                    commit,
+                    committed,
+                    otherBytes + deltaBytes,
+                    windowStartSequence,
+                    purgeSequence,
+                    maxSweptBytes,
+                    entries);
             sweptBytes = entries.getLength() - deltaBytes;
         });
         if (commit.version() == FormatVersion.V1 || next.content.entryCount > 0 || entries.getLength() > 0) {

@@ -129,6 +129,7 @@ final class SweepState {
      *
      * @param newBytes the size of this commit without swept entries
      * @param windowStartSequence the oldest commit that the task's windowed sets need
+     * @param purgeSequence a sweep is due at once until a complete one has started after this commit
      */
     void advanceSweep(
             TableContext context,
@@ -136,6 +137,7 @@ final class SweepState {
             CommittedEntries entries,
             long newBytes,
             long windowStartSequence,
+            long purgeSequence,
             long maxBytes,
             ByteWriter output) {
         if (content.entryCount == 0 || rebuildStart.sequence() == 0) {
@@ -149,7 +151,7 @@ final class SweepState {
             long dueBytes = rebuildStart.sequence() < windowStartSequence
                     ? content.byteCount / 2
                     : RARE_SWEEP_SPAN * content.byteCount;
-            if (idleBytes < dueBytes + slackBytes) {
+            if (idleBytes < dueBytes + slackBytes && rebuildStart.sequence() > purgeSequence) {
                 return;
             }
             active = new ActiveSweep(commit.asRebuildStart(), Bytes.EMPTY, new ContentSummary());
