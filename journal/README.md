@@ -11,8 +11,6 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Undoing a failed record](bad-records.md)
 - [Keys that reach the wrong task](partitioning.md)
 - [Whose clock judges a timestamp](broker-clock.md)
-- [Input formats](input-formats.md)
-- [The CPU time of a record](record-cost.md)
 
 <details><summary>Further entries</summary>
 
@@ -20,11 +18,13 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Bounding the cost of a batch](batch-limits.md)
 - [Concurrent `recover dead-letter` commands copied a record twice](concurrent-dead-letters.md)
 - [Valid records were dead-lettered without retries](dead-letter-without-retry.md)
+- [Where a failover and a restart spend their time](failover-timeline.md)
 - [A fast majority of brokers expired the window](fast-broker-clock.md)
 - [A header key that is not UTF-8 was changed](header-key-bytes.md)
 - [A result did not have its input's negative timestamp](negative-timestamps.md)
 - [`recover dead-letter` copied wrong records, or to wrong topics](operator-dead-letter.md)
 - [Parsing payments](payment-parsing.md)
+- [The CPU time of a record](record-cost.md)
 - [A deserializer's reused object changed queued records](reused-deserializer-object.md)
 - [A serializer's reused array changed pending writes](reused-serializer-array.md)
 - [Short calls were abandoned, and a skip passed nothing](short-calls-abandoned.md)
@@ -47,7 +47,6 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Checkpoints, and how the store was tested](checkpoints.md)
 - [State beyond the memory](large-state.md)
 - [Proving that a copy has all its runs](state-digests.md)
-- [Lookups on a slow disk](background-lookups.md)
 
 <details><summary>Further entries</summary>
 
@@ -90,6 +89,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Latency on busy brokers](broker-load.md)
 - [An application's own kafka-clients](client-versions.md)
 - [Commands failed while one broker was paused](command-with-silent-broker.md)
+- [Commit latency on a shared core](commit-latency.md)
 - [The size of a commit record](commit-size.md)
 - [A commit without the transaction coordinator](direct-commit.md)
 - [The documented ACLs did not suffice for a repeated commit](documented-acls-ended-sessions.md)
@@ -129,6 +129,7 @@ Each file is one design decision or one bug: the problem, the options with their
 <details><summary>Further entries</summary>
 
 - [A worker that got no large responses kept a task in its acquisition](acquisition-without-responses.md)
+- [Lookups on a slow disk](background-lookups.md)
 - [Background work of one task burdened the others](background-work-in-failovers.md)
 - [A barrier read the offsets of another layout](barrier-across-layouts.md)
 - [New copies after an outage](churn.md)
@@ -372,6 +373,11 @@ Each file is one design decision or one bug: the problem, the options with their
 
 <details><summary>Further entries</summary>
 
+- [Erasure](erasure.md)
+- [Input formats](input-formats.md)
+- [Dropping and migrating stores](job-changes.md)
+- [Failover to a mirror](region-failover.md)
+- [Start positions](start-positions.md)
 
 </details>
 
