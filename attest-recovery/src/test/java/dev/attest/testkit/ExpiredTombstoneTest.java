@@ -230,8 +230,18 @@ class ExpiredTombstoneTest {
     }
 
     @Test
-    void firstLoadCausesNoHalt() {
+    void firstLoadWithinTheRetentionCausesNoHalt() {
         deleteAndCompact(2 * RETENTION_MS);
+        deployment.deploy(JOIN, 0);
+        assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
+    }
+
+    /** This store has two inputs, so a later gap would halt the task whenever a fetch ends before it. */
+    @Test
+    void gapBeforeTheFirstRowCausesNoHaltUnderARetentionOfZero() {
+        deleteAndCompact(2 * RETENTION_MS);
+        writeRow("kept", "1");
+        compactRows();
         deployment.cluster.setTombstoneRetentionMs(0);
         deployment.deploy(JOIN, 0);
         assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
