@@ -38,3 +38,18 @@ On 32 cores, 2,048 partitions at 400,000 events/s saturate the brokers: the inpu
 ## The second measurement
 
 Its questions: have the changes to restarts, overload and the audit's reads removed the longer tails? What do the checks for added partitions cost with 160 workers? How long is the stall after a power loss, which closes no connection?
+
+The same timetable ran on other machines, whose hosts were busier. The later build is d65dfded without the last changes to first starts and erasures.
+
+| | 0.3.0 (47ff0e59) | d65dfded |
+| --- | --- | --- |
+| Correct results; none was wrong | 168,529,542 | 163,955,514 |
+| R; a plain transactional producer's wait | 58; 262 | 85; 455 |
+| Steady p50; p99 | 403; 1,047 | 1,303; 6,431 |
+| Ten kills | 1,420, 2,150, 1,120, 1,550, 1,760, 1,480, 1,800, 1,930, 1,380, 2,230 | 5,000, 3,020, 3,580, 10,410, 6,140, 12,380, 4,450, 1,940, 2,880, 3,600 |
+| Five pauses of 3 s | 1,260, 1,030, 1,300, 2,040, 1,240 | 3,540, 9,020, 5,630, 5,330, 6,170 |
+| A zone's 16 workers killed | 3,150 | 10,150 |
+| Longest wait from the rolling restart through the restart of all | 45,487 | 64,304 |
+| Cores of the median worker | 0.144 | 0.253 |
+
+**The new build was far slower, and this run does not show why.** 0.3.0 itself got worse during its run, with a p99 of 2 to 3 s and no fault, so the hosts' load was rising; the load generators also fell behind in the second run. But the workers' CPU time rose by three quarters, and the new build's R reached 420 ms, which its own requests can have caused. So a regression since cda71dce is possible, and no tail has been shown to be shorter. The candidates are the probes for added partitions, the audit's lookups of the coordinators' epochs, and the standbys' rehearsals.

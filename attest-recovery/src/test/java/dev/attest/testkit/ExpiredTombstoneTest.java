@@ -240,6 +240,8 @@ class ExpiredTombstoneTest {
     @Test
     void gapBeforeTheFirstRowCausesNoHaltUnderARetentionOfZero() {
         deleteAndCompact(2 * RETENTION_MS);
+        // Compaction omits the last record.
+        writeRow("kept", "1");
         writeRow("kept", "1");
         compactRows();
         deployment.cluster.setTombstoneRetentionMs(0);

@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,6 +157,13 @@ class ResultAlignmentTest extends RecoveryTestBase {
 
     @Test
     void mirrorWhoseInputLacksPaymentsWithResultsNeedsAStateThatHasThem() {
+        var records = readTopic(input);
+        boolean endsWithPayment = records.get(records.size() - 1).offset() + 1
+                == environment
+                        .cluster()
+                        .getPartition(new TopicPartition(input, 0))
+                        .getOffsets()
+                        .end();
         mirrorAndReseed(olderDisk, 10, 100, 90);
         Consumer<DamagedLog> move = moveInput(readTopic(input).size());
 
@@ -163,14 +171,18 @@ class ResultAlignmentTest extends RecoveryTestBase {
 
         runAction(RecoveryTestBase::reseedTask);
         runAction(RecoveryTestBase::setCopiesAside);
-        // Without that input, nothing shows that only a transaction marker follows the last result's payment.
-        assertThatThrownBy(() -> runAction(move)).hasMessageContaining("can be ahead of its results");
-        runAction(log -> MoveInput.movePositions(
-                log,
-                PARTITIONS,
-                Map.of(input, (long) readTopic(input).size()),
-                false,
-                new ResultPolicy(false, false, true)));
+        if (endsWithPayment) {
+            runAction(move);
+        } else {
+            // Without that input, nothing shows that only a transaction marker follows the last result's payment.
+            assertThatThrownBy(() -> runAction(move)).hasMessageContaining("can be ahead of its results");
+            runAction(log -> MoveInput.movePositions(
+                    log,
+                    PARTITIONS,
+                    Map.of(input, (long) readTopic(input).size()),
+                    false,
+                    new ResultPolicy(false, false, true)));
+        }
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
     }
