@@ -25,7 +25,7 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.config.LocalPaths;
 import dev.attest.log.LogException;
 import dev.attest.log.PositionLostException;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.attest.cli;
 
-import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreOptions;
+import dev.attest.store.engine.StateDirectories;
 import dev.attest.store.io.LocalFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -9,7 +9,7 @@ import dev.attest.changelog.CommitReader;
 import dev.attest.log.LogReader;
 import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommitPoint;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import dev.attest.store.io.Bytes;
 import dev.attest.transfer.CheckpointClient;
 import dev.attest.transfer.Transfer;

@@ -6,7 +6,7 @@ import dev.attest.log.Topics;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

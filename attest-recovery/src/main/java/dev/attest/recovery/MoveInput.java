@@ -12,6 +12,7 @@ import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.commit.MetadataCommits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -284,8 +285,8 @@ public final class MoveInput {
                     removeUnboundDecision(log, partition, last.progress(), progress);
                     try (OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);
-                        session.commit(List.of(
-                                session.createChain(last).createProgressCommit(session.addTimeline(progress, last))));
+                        session.commit(List.of(MetadataCommits.createProgressCommit(
+                                session.createChain(last), session.addTimeline(progress, last))));
                     }
                 });
     }

@@ -41,6 +41,7 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.Timeline;
+import dev.attest.store.commit.MetadataCommits;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -309,10 +310,12 @@ final class OperatorSession implements AutoCloseable {
                 log.getTopicId(changelog.topic()),
                 /* isShared= */ true,
                 Optional.of(snapshot.task().changelogId()));
-        CommitRecord adoption = new CommitChain(
-                        chain.parent(), startOffset, chain.sessionId(), claimOffset, chain.minVersion())
-                .createAdoptionCommit(
-                        addTimeline(progress, snapshot.getCommit()), snapshot.getCommit(), location, snapshot.entry());
+        CommitRecord adoption = MetadataCommits.createAdoptionCommit(
+                new CommitChain(chain.parent(), startOffset, chain.sessionId(), claimOffset, chain.minVersion()),
+                addTimeline(progress, snapshot.getCommit()),
+                snapshot.getCommit(),
+                location,
+                snapshot.entry());
         writeRecords(records -> records.accept(adoption));
         deleteRecords(startOffset);
     }

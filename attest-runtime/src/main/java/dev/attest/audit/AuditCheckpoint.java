@@ -2,7 +2,7 @@ package dev.attest.audit;
 
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.RecordCodec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

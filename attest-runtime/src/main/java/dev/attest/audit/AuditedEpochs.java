@@ -1,7 +1,7 @@
 package dev.attest.audit;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

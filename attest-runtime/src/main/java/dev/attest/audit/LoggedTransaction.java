@@ -5,7 +5,7 @@ import dev.attest.control.OutputOffsets;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
-import dev.attest.store.CommitRecordDecoder;
+import dev.attest.store.commit.CommitRecordDecoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.attest.changelog;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.WireReader;
 import dev.attest.control.WireWriter;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeader;

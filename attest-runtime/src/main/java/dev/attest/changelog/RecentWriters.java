@@ -2,7 +2,7 @@ package dev.attest.changelog;
 
 import dev.attest.control.WireReader;
 import dev.attest.control.WireWriter;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -8,7 +8,7 @@ import dev.attest.control.ControlRecord.LeaderHeartbeatRecord;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.log.Cursor;
 import dev.attest.store.FeatureLevel;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;

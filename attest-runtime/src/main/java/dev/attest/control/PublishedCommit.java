@@ -4,7 +4,7 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;

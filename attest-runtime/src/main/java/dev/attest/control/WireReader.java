@@ -1,7 +1,7 @@
 package dev.attest.control;
 
-import dev.attest.store.CorruptionException;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.UnsupportedFormatException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.TaggedFields;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.store.InputProgress;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.UnsupportedFormatException;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;

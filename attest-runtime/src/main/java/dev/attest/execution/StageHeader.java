@@ -4,7 +4,7 @@ import dev.attest.log.FetchedRecords;
 import dev.attest.log.HeaderKeys;
 import dev.attest.program.LogicalTime;
 import dev.attest.program.StageKey;
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import java.nio.ByteBuffer;

@@ -4,9 +4,9 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.WireReader;
 import dev.attest.control.WireWriter;
 import dev.attest.control.WorkerId;
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.UnsupportedFormatException;
 import dev.attest.store.io.TaggedFields.Tag;
 import java.util.List;
 

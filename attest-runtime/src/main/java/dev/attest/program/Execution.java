@@ -4,7 +4,7 @@ import dev.attest.api.CounterSpec;
 import dev.attest.log.LogException;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import java.util.Collection;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;

@@ -65,7 +65,7 @@ public final class SnapshotPrefetch implements AutoCloseable {
      * Returns whether the prefetch has ended.
      *
      * @throws java.util.concurrent.CompletionException if a call to the store fails
-     * @throws dev.attest.store.StoreException if the disk or the verification fails
+     * @throws dev.attest.store.error.StoreException if the disk or the verification fails
      */
     public boolean poll() {
         if (!search.isDone() || search.join().isEmpty()) {

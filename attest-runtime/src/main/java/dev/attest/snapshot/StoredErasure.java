@@ -3,7 +3,7 @@ package dev.attest.snapshot;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.program.Erasure;
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.RecordCodec;
 import java.io.IOException;
 import java.io.InputStream;

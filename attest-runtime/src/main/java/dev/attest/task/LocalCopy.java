@@ -13,7 +13,7 @@ import dev.attest.store.Evidence;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.TransferProgress;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.UnsupportedFormatException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

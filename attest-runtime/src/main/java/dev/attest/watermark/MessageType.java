@@ -3,7 +3,7 @@ package dev.attest.watermark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.log.Log;
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.log.Topics;
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.UnsupportedFormatException;
 import dev.attest.store.io.TaggedFields;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -3,8 +3,8 @@ package dev.attest.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.runtime.Speed;
-import dev.attest.store.StateDirectories;
-import dev.attest.store.StoreException;
+import dev.attest.store.engine.StateDirectories;
+import dev.attest.store.error.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

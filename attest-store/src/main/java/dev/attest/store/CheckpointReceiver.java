@@ -1,5 +1,6 @@
 package dev.attest.store;
 
+import dev.attest.store.error.StoreException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,7 @@
 package dev.attest.store;
 
+import dev.attest.store.error.CorruptionException;
+
 /**
  * Takes the first bucket digests of windowed sets with entries of format version 1 from the changelog, while their task
  * runs. No commit covers those digests before the owner's copy has matched them. It also locates the rebuild start of a

@@ -1,5 +1,7 @@
 package dev.attest.store;
 
+import dev.attest.store.error.UnsupportedFormatException;
+
 /** Which formats an application's workers may write. An application's level never decreases. */
 public enum FeatureLevel {
     /** Format version 1. */

@@ -1,5 +1,7 @@
 package dev.attest.store;
 
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.StoreException;
 import dev.attest.store.io.FileReference;
 import java.util.List;
 import java.util.Set;

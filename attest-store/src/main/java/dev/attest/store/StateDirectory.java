@@ -1,5 +1,6 @@
 package dev.attest.store;
 
+import dev.attest.store.error.StoreException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;

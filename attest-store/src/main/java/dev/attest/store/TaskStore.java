@@ -1,5 +1,8 @@
 package dev.attest.store;
 
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.StoreException;
+import dev.attest.store.error.UnsupportedFormatException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,8 @@ package dev.attest.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.commit.MetadataCommits;
+import dev.attest.store.engine.StateDirectories;
 import dev.attest.store.io.LocalFileSystem;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -62,8 +64,9 @@ final class FormatFixture {
                     500,
                     export::add);
             export.forEach(changelog);
-            changelog.accept(new CommitChain(export.get(export.size() - 1).getHeader(), lines.size(), SESSION_ID, 6)
-                    .createProgressCommit(createProgress(COMMIT_COUNT)));
+            changelog.accept(MetadataCommits.createProgressCommit(
+                    new CommitChain(export.get(export.size() - 1).getHeader(), lines.size(), SESSION_ID, 6),
+                    createProgress(COMMIT_COUNT)));
         }
         Files.delete(output.resolve("state/LOCK"));
         Files.write(output.resolve("changelog.txt"), lines);

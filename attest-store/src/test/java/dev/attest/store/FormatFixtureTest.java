@@ -2,6 +2,7 @@ package dev.attest.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.commit.CommitRecordDecoder;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.io.LocalFileSystem;

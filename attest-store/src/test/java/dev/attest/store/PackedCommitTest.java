@@ -2,6 +2,8 @@ package dev.attest.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.commit.CommitRecordDecoder;
+import dev.attest.store.engine.StateDirectories;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.LocalFileSystem;
 import java.nio.charset.StandardCharsets;

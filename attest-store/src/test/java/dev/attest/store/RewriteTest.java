@@ -2,6 +2,7 @@ package dev.attest.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.store.engine.StateDirectories;
 import dev.attest.store.io.LocalFileSystem;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

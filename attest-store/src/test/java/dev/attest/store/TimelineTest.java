@@ -3,6 +3,8 @@ package dev.attest.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.Timeline.Relation;
+import dev.attest.store.commit.CommitRecordDecoder;
+import dev.attest.store.commit.MetadataCommits;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +52,8 @@ class TimelineTest {
 
     /** Returns the header that a reader decodes. */
     private static CommitHeader createCommit(@Nullable CommitHeader parent, InputProgress progress) {
-        CommitRecord record =
-                new CommitChain(parent, 0, new UUID(0, 0), 0, FormatVersion.V2).createProgressCommit(progress);
+        CommitRecord record = MetadataCommits.createProgressCommit(
+                new CommitChain(parent, 0, new UUID(0, 0), 0, FormatVersion.V2), progress);
         return Objects.requireNonNull(new CommitRecordDecoder()
                         .addPart(0, record.encodeParts(1 << 20).get(0)))
                 .record()

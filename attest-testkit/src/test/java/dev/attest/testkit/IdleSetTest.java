@@ -10,7 +10,7 @@ import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
-import dev.attest.store.CommitRecordDecoder;
+import dev.attest.store.commit.CommitRecordDecoder;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

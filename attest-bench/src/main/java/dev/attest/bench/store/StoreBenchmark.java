@@ -1,11 +1,11 @@
 package dev.attest.bench.store;
 
-import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.CommittedRecord;
-import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskStore;
+import dev.attest.store.commit.CommitRecordDecoder;
+import dev.attest.store.engine.StateDirectories;
 import dev.attest.store.io.LocalFileSystem;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;

@@ -13,7 +13,7 @@ import dev.attest.program.StageOffsets;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -15,6 +15,7 @@ import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.InputProgress;
+import dev.attest.store.commit.MetadataCommits;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -260,10 +261,9 @@ final class DamageGenerator {
         CommitPoint last = Objects.requireNonNull(history.getLastCommit(task));
         CommitPoint parent = history.getCommit(task, last.header().sequence() - 1);
         boolean isSibling = scheduler.drawChance(0.6);
-        CommitRecord sibling = new CommitChain(
-                        parent == null ? null : parent.header(), last.offset(), new UUID(1, 1), 0)
-                .createProgressCommit(
-                        parent == null ? InputProgress.INITIAL : parent.header().progress());
+        CommitRecord sibling = MetadataCommits.createProgressCommit(
+                new CommitChain(parent == null ? null : parent.header(), last.offset(), new UUID(1, 1), 0),
+                parent == null ? InputProgress.INITIAL : parent.header().progress());
         List<byte[]> values = isSibling
                 ? sibling.encodeParts(environment.scenario().maxRecordBytes())
                 : List.of(FOREIGN_TEXT.getBytes(StandardCharsets.UTF_8));

@@ -1,8 +1,8 @@
 package dev.attest.faults.simulation;
 
 import dev.attest.store.CommitHeader;
-import dev.attest.store.CommitRecordDecoder;
-import dev.attest.store.MissingSchemaException;
+import dev.attest.store.commit.CommitRecordDecoder;
+import dev.attest.store.error.MissingSchemaException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

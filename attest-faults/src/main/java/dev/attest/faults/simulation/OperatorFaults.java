@@ -6,11 +6,12 @@ import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
+import dev.attest.store.commit.MetadataCommits;
+import dev.attest.store.engine.StateDirectories;
 import java.util.List;
 import java.util.UUID;
 
@@ -64,7 +65,7 @@ record OperatorFaults(Environment environment, Fleet fleet, FaultSchedule schedu
                         environment.scheduler().getRandom());
                 TaskStore store = directory.openTask(new TaskIdentity("other-cluster", id, partition))) {
             store.apply(new CommittedRecord(
-                    new CommitChain(null, 0, id, 0).createProgressCommit(InputProgress.INITIAL), 0));
+                    MetadataCommits.createProgressCommit(new CommitChain(null, 0, id, 0), InputProgress.INITIAL), 0));
             store.requestCheckpoint();
             store.runMaintenance(0);
         }

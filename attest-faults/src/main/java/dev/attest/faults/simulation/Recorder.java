@@ -3,7 +3,7 @@ package dev.attest.faults.simulation;
 import dev.attest.faults.simulation.history.Coverage;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.invariant.Invariant;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import dev.attest.testkit.simulation.Scheduler;
 import java.util.ArrayList;
 import java.util.List;

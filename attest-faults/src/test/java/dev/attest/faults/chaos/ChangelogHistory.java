@@ -3,7 +3,7 @@ package dev.attest.faults.chaos;
 import dev.attest.control.WireReader;
 import dev.attest.log.OutputIndex;
 import dev.attest.store.CommitHeader;
-import dev.attest.store.CommitRecordDecoder;
+import dev.attest.store.commit.CommitRecordDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

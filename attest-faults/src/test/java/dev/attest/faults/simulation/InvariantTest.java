@@ -21,6 +21,7 @@ import dev.attest.store.CommitChain;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import dev.attest.store.commit.MetadataCommits;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.util.List;
@@ -111,7 +112,11 @@ class InvariantTest {
         CommitPoint last = history.getLastCommit(0);
         CommitChain chain = new CommitChain(last == null ? null : last.header(), 0, new UUID(0, 0), 0);
         return new Event.Committed(
-                0, new CommitPoint(chain.createProgressCommit(progress).getHeader(), 0), List.of(), null);
+                0,
+                new CommitPoint(
+                        MetadataCommits.createProgressCommit(chain, progress).getHeader(), 0),
+                List.of(),
+                null);
     }
 
     @Test

@@ -20,6 +20,7 @@ import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
+import dev.attest.store.commit.MetadataCommits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,8 +190,9 @@ class MigrationSimulationTest {
                     .replaceAttribute(last.progress(), job.input);
             String changelog = Topics.createInternal(job.id).getChangelog();
             var transaction = fixture.cluster.beginTransaction();
-            new CommitChain(last, source.getOffsets(task).end(), last.sessionId(), last.claimOffset())
-                    .createProgressCommit(progress)
+            MetadataCommits.createProgressCommit(
+                            new CommitChain(last, source.getOffsets(task).end(), last.sessionId(), last.claimOffset()),
+                            progress)
                     .encodeParts(1 << 20)
                     .forEach(part -> transaction.append(new ProducerRecord<>(changelog, task, null, part)));
             transaction.commit();

@@ -17,6 +17,7 @@ import dev.attest.recovery.SetAside;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
+import dev.attest.store.commit.MetadataCommits;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
@@ -133,12 +134,16 @@ abstract class RecoveryTestBase extends LoadedFleetTestBase {
         CommitHeader last = readDiskCommit();
         String changelog = environment.getTopics().getChangelog();
         var transaction = environment.cluster().beginTransaction();
-        new CommitChain(
-                        last,
-                        environment.getPartition(changelog, 0).getOffsets().end(),
-                        last.sessionId(),
-                        last.claimOffset())
-                .createProgressCommit(change.apply(last.progress()))
+        MetadataCommits.createProgressCommit(
+                        new CommitChain(
+                                last,
+                                environment
+                                        .getPartition(changelog, 0)
+                                        .getOffsets()
+                                        .end(),
+                                last.sessionId(),
+                                last.claimOffset()),
+                        change.apply(last.progress()))
                 .encodeParts(1 << 20)
                 .forEach(part -> transaction.append(new ProducerRecord<>(changelog, 0, null, part)));
         transaction.commit();

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;

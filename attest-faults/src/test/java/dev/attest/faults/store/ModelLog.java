@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
-import dev.attest.store.CommitRecordDecoder;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.DigestMigration;
+import dev.attest.store.commit.CommitRecordDecoder;
 import java.util.ArrayList;
 import java.util.List;
 

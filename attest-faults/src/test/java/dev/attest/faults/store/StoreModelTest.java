@@ -12,6 +12,7 @@ import dev.attest.store.FormatVersion;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskReport;
+import dev.attest.store.commit.MetadataCommits;
 import dev.attest.store.engine.KeyValueReplay;
 import dev.attest.store.engine.TaskInspector;
 import dev.attest.testkit.simulation.SimulatedDisk;
@@ -78,7 +79,7 @@ class StoreModelTest {
                 process.store.exportState(chain, progress, 200, record -> log.append(record, log.getLastState()));
                 assertThat(log.getLastHeader().rebuildStart().sequence()).isEqualTo(last.sequence() + 1);
             } else if (choice == 1) {
-                log.append(chain.createProgressCommit(progress), log.getLastState());
+                log.append(MetadataCommits.createProgressCommit(chain, progress), log.getLastState());
             }
         }
     }

@@ -1,6 +1,6 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.table.JobContext;

@@ -2,11 +2,11 @@ package dev.attest.store.engine;
 
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FileChunk;
 import dev.attest.store.PinnedCheckpoint;
-import dev.attest.store.StoreException;
 import dev.attest.store.commit.EncodedCommitRecord;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.StoreException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.FileReference;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FileChunk;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.StoreException;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.io.FileSystem;
 import java.io.IOException;

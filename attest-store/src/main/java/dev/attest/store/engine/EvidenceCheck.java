@@ -1,9 +1,9 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
 import dev.attest.store.TaskIdentity;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.UnsupportedFormatException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

@@ -1,15 +1,14 @@
 package dev.attest.store.engine;
 
 import dev.attest.store.CheckpointReceiver;
-import dev.attest.store.CorruptionException;
 import dev.attest.store.Evidence;
 import dev.attest.store.JobPause;
-import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
-import dev.attest.store.StoreException;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.StoreException;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.table.MemoryPool;

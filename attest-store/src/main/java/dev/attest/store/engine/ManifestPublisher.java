@@ -1,7 +1,7 @@
 package dev.attest.store.engine;
 
 import dev.attest.store.CommitPoint;
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.FileReference;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.FileSystem;
 import java.io.Closeable;
 import java.io.EOFException;

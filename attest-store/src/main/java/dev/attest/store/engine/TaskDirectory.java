@@ -1,8 +1,8 @@
 package dev.attest.store.engine;
 
-import dev.attest.store.CorruptionException;
-import dev.attest.store.StoreException;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.StoreException;
+import dev.attest.store.error.UnsupportedFormatException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.FileReference;

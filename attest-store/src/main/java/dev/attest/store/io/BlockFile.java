@@ -1,9 +1,8 @@
 package dev.attest.store.io;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.attest.store.CorruptionException;
-import dev.attest.store.FormatVersion;
-import dev.attest.store.StoreException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.StoreException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,6 +37,8 @@ public final class BlockFile implements AutoCloseable {
     public static final int PAYLOAD_BYTES = BLOCK_BYTES - 4;
     static final int FOOTER_BYTES = 28;
     private static final int MAGIC = 0x4E555241;
+    private static final int VERSION_WITH_LENGTH = 1;
+    private static final int VERSION_WITH_LABEL = 2;
     private static final int VERSION_OFFSET = 4;
     private static final int LABEL_OFFSET = 16;
     private static final int MAX_BLOCKS_PER_READ = 16;
@@ -265,7 +266,7 @@ public final class BlockFile implements AutoCloseable {
     static byte[] encodeFooter(FileReference reference, OptionalLong label) {
         ByteWriter footer = new ByteWriter(FOOTER_BYTES);
         footer.writeInt(MAGIC);
-        footer.writeInt((label.isPresent() ? FormatVersion.V2 : FormatVersion.V1).getNumber());
+        footer.writeInt(label.isPresent() ? VERSION_WITH_LABEL : VERSION_WITH_LENGTH);
         footer.writeLong(reference.id());
         footer.writeLong(label.orElse(reference.length()));
         footer.writeInt(reference.checksum());
@@ -279,7 +280,7 @@ public final class BlockFile implements AutoCloseable {
         }
         byte[] actual = new byte[FOOTER_BYTES];
         file.read(ByteBuffer.wrap(actual), length - FOOTER_BYTES);
-        if (Bytes.getInt(actual, VERSION_OFFSET) == FormatVersion.V2.getNumber()) {
+        if (Bytes.getInt(actual, VERSION_OFFSET) == VERSION_WITH_LABEL) {
             label = OptionalLong.of(Bytes.getLong(actual, LABEL_OFFSET));
         }
         byte[] expected = encodeFooter(reference, label);

@@ -1,6 +1,6 @@
 package dev.attest.store.io;
 
-import dev.attest.store.StoreException;
+import dev.attest.store.error.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.attest.store.io;
 
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.UUID;

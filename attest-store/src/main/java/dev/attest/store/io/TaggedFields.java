@@ -1,7 +1,7 @@
 package dev.attest.store.io;
 
-import dev.attest.store.CorruptionException;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.UnsupportedFormatException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;

@@ -1,7 +1,7 @@
 package dev.attest.store.kv;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 

@@ -1,6 +1,6 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.KeyValueReader;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;

@@ -1,6 +1,6 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.Bytes;
 import dev.attest.store.io.FileSystem;

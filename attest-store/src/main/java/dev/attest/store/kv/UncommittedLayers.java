@@ -1,9 +1,9 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.ScanPage;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;

@@ -1,6 +1,6 @@
 package dev.attest.store.kv;
 
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BitFields;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;

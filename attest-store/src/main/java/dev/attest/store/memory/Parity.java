@@ -1,6 +1,6 @@
 package dev.attest.store.memory;
 
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 
 /** Protects words that stay in memory for days, where a flipped bit would hide an entry. The highest bit makes the parity even. */
 public final class Parity {

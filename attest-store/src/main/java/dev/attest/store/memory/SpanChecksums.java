@@ -1,6 +1,6 @@
 package dev.attest.store.memory;
 
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import java.util.zip.CRC32C;
 
 /** A checksum for each span of some bytes that stay in memory, so that a use verifies only the bytes that it needs. Immutable. */

@@ -1,6 +1,6 @@
 package dev.attest.store.set;
 
-import dev.attest.store.CorruptionException;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.Bytes;
 

@@ -1,7 +1,7 @@
 package dev.attest.store.set;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;

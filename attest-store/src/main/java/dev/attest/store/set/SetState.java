@@ -2,8 +2,8 @@ package dev.attest.store.set;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import java.util.function.Supplier;

@@ -1,10 +1,10 @@
 package dev.attest.store.set;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.WindowedSetReader;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;

@@ -1,7 +1,7 @@
 package dev.attest.store.table;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.WindowedSetReader;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.Bytes;

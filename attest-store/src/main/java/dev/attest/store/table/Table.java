@@ -1,9 +1,9 @@
 package dev.attest.store.table;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.RebuildStart;
 import dev.attest.store.StoreDefinition;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BackgroundReads;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteReader;

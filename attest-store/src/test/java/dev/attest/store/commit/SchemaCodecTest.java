@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.store.CommitSchema;
 import dev.attest.store.StoreDefinition;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.UnsupportedFormatException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.TaggedFields;

@@ -4,15 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.CheckpointReceiver;
 import dev.attest.store.CommittedRecord;
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FileChunk;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.FileReference;
 import dev.attest.store.io.LocalFileSystem;

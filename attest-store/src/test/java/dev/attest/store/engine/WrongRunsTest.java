@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
-import dev.attest.store.CorruptionException;
 import dev.attest.store.DigestMigration;
 import dev.attest.store.Evidence;
 import dev.attest.store.FeatureLevel;
@@ -14,6 +13,7 @@ import dev.attest.store.StateDirectory;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.FileReference;

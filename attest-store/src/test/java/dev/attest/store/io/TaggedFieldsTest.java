@@ -3,8 +3,8 @@ package dev.attest.store.io;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.store.CorruptionException;
-import dev.attest.store.UnsupportedFormatException;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.UnsupportedFormatException;
 import dev.attest.store.io.TaggedFields.Tag;
 import java.util.HexFormat;
 import java.util.Objects;

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.CopyRole;
-import dev.attest.store.CorruptionException;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StateDirectories;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
@@ -15,6 +13,8 @@ import dev.attest.store.StoreOptions;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.TaskStore;
 import dev.attest.store.WriteBuffer;
+import dev.attest.store.engine.StateDirectories;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.LocalFileSystem;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

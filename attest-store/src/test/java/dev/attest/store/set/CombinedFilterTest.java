@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.StoreOptions;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.ByteWriter;

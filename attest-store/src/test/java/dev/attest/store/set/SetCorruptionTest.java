@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.attest.store.CorruptionException;
 import dev.attest.store.FormatVersion;
 import dev.attest.store.WindowedSetBuffer;
+import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.BlockFileWriter;
 import dev.attest.store.io.ByteReader;

@@ -1,9 +1,16 @@
-package dev.attest.store;
+package dev.attest.store.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.attest.store.CommitChain;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.FormatVersion;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.UnsupportedFormatException;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.TaggedFields;
 import java.util.List;
@@ -18,7 +25,7 @@ class CommitRecordDecoderTest {
     private static final InputProgress PROGRESS =
             new InputProgress(new TreeMap<>(Map.of("payments", new InputPosition(12, -1))), 34);
     private static final CommitRecord RECORD =
-            new CommitChain(null, 0, new UUID(1, 2), 3).createProgressCommit(PROGRESS);
+            MetadataCommits.createProgressCommit(new CommitChain(null, 0, new UUID(1, 2), 3), PROGRESS);
 
     private final CommitRecordDecoder decoder = new CommitRecordDecoder();
 
@@ -71,8 +78,8 @@ class CommitRecordDecoderTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void unknownTaggedFieldIsSkippedUnlessItIsRequired(boolean isRequired) {
-        byte[] original = new CommitChain(null, 0, new UUID(1, 2), 3, FormatVersion.V2)
-                .createProgressCommit(PROGRESS)
+        byte[] original = MetadataCommits.createProgressCommit(
+                        new CommitChain(null, 0, new UUID(1, 2), 3, FormatVersion.V2), PROGRESS)
                 .encodeParts(1000)
                 .get(0);
         ByteWriter part = new ByteWriter(256);

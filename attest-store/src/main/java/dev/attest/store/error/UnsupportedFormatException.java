@@ -1,4 +1,4 @@
-package dev.attest.store;
+package dev.attest.store.error;
 
 /** Data that this release or this application's store definitions cannot use. It must be kept. */
 public final class UnsupportedFormatException extends StoreException {

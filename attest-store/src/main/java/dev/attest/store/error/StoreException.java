@@ -1,4 +1,4 @@
-package dev.attest.store;
+package dev.attest.store.error;
 
 import org.jspecify.annotations.Nullable;
 

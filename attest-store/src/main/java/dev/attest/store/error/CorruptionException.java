@@ -1,4 +1,4 @@
-package dev.attest.store;
+package dev.attest.store.error;
 
 /** Bytes that fail their checksum, digest or structural check. */
 public final class CorruptionException extends StoreException {

@@ -1,6 +1,8 @@
-package dev.attest.store;
+package dev.attest.store.engine;
 
-import dev.attest.store.engine.LockedStateDirectory;
+import dev.attest.store.StateDirectory;
+import dev.attest.store.StoreOptions;
+import dev.attest.store.error.StoreException;
 import dev.attest.store.io.FileSystem;
 import dev.attest.store.io.LocalFileSystem;
 import java.io.IOException;

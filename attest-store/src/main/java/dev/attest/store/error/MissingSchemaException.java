@@ -1,6 +1,6 @@
-package dev.attest.store;
+package dev.attest.store.error;
 
-/** A commit record refers to a {@link CommitSchema} that its decoder has not read. */
+/** A commit record refers to a {@code CommitSchema} that its decoder has not read. */
 public final class MissingSchemaException extends StoreException {
     private final long recordOffset;
     private final long schemaOffset;

@@ -1,7 +1,11 @@
-package dev.attest.store;
+package dev.attest.store.commit;
 
-import dev.attest.store.commit.EncodedCommitRecord;
-import dev.attest.store.commit.NameCache;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.CommitRecord;
+import dev.attest.store.FormatVersion;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.error.MissingSchemaException;
+import dev.attest.store.error.UnsupportedFormatException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;
 import java.util.ArrayList;
