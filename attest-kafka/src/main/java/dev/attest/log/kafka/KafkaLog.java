@@ -20,10 +20,10 @@ import dev.attest.log.TransactionWriter;
 import dev.attest.log.fence.SessionFencer;
 import dev.attest.log.fence.TransactionCompletion;
 import dev.attest.log.fence.TransactionCoordinator;
+import dev.attest.log.kafka.fetch.BatchLookup;
 import dev.attest.log.kafka.marker.CommitMarkerSearch;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.marker.MarkerWriter;
-import dev.attest.log.kafka.protocol.BatchLookup;
 import dev.attest.log.kafka.protocol.BrokerConnections;
 import dev.attest.log.kafka.protocol.CoordinatorClocks;
 import dev.attest.log.kafka.protocol.CoordinatorPool;
@@ -254,6 +254,8 @@ public final class KafkaLog implements Log {
                                 new KafkaProducerTransport.Context(
                                         requests,
                                         this::readBatches,
+                                        (partition, offset) -> BatchLookup.readBatches(
+                                                requests, new BatchLookup.Query(partition, offset)),
                                         receiptPublisher,
                                         topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE),
                                         () -> markerGuard != null),

@@ -3,7 +3,7 @@ package dev.attest.log.kafka.marker;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.fence.TransactionCoordinator.Description;
-import dev.attest.log.kafka.protocol.BatchLookup;
+import dev.attest.log.kafka.fetch.BatchLookup;
 import dev.attest.log.kafka.protocol.OffsetLookup;
 import dev.attest.log.kafka.protocol.OpenTransactionLookup;
 import dev.attest.log.kafka.protocol.RequestLoop;

@@ -41,11 +41,13 @@ public final class KafkaProducerTransport implements ProducerTransport {
     /**
      * What the producers of one log share.
      *
+     * @param fetcher fetches the batches from an offset on, and fails with the untranslated error of the broker
      * @param batchLimits returns the {@code max.message.bytes} of a topic
      */
     public record Context(
             RequestLoop requests,
             BatchSource batches,
+            BatchSource fetcher,
             ReceiptSink receipts,
             ToIntFunction<String> batchLimits,
             BooleanSupplier canSkipMarkers) {}
@@ -222,7 +224,7 @@ public final class KafkaProducerTransport implements ProducerTransport {
 
     @Override
     public CompletableFuture<BatchPage> fetchBatches(TopicPartition partition, long offset) {
-        return loop.adoptFuture(BatchLookup.readBatches(context.requests(), new BatchLookup.Query(partition, offset)));
+        return loop.adoptFuture(context.fetcher().readBatches(partition, offset));
     }
 
     @Override

@@ -1,8 +1,11 @@
-package dev.attest.log.kafka.protocol;
+package dev.attest.log.kafka.fetch;
 
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;
-import dev.attest.log.kafka.fetch.BatchDecoder;
+import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.RequestLoop;
+import dev.attest.log.kafka.protocol.RequestType;
+import dev.attest.log.kafka.protocol.Route;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
