@@ -1,6 +1,5 @@
 package dev.attest.bench.jobs;
 
-import dev.attest.bench.peer.streams.StreamsJobs;
 import dev.attest.bench.report.Report;
 import dev.attest.bench.system.SystemOptions;
 import dev.attest.bench.system.SystemUnderTest;

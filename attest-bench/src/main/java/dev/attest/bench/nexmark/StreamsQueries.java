@@ -5,6 +5,7 @@ import static dev.attest.bench.nexmark.Events.WINDOW;
 import static java.time.Duration.ZERO;
 import static org.apache.kafka.streams.KeyValue.pair;
 
+import dev.attest.bench.jobs.StreamsJobs;
 import dev.attest.bench.nexmark.Events.Auction;
 import dev.attest.bench.nexmark.Events.Bid;
 import dev.attest.bench.nexmark.Events.Mean;
@@ -14,7 +15,6 @@ import dev.attest.bench.nexmark.Events.RecentPrices;
 import dev.attest.bench.nexmark.Events.Score;
 import dev.attest.bench.nexmark.Query.Source;
 import dev.attest.bench.peer.PeerArguments;
-import dev.attest.bench.peer.streams.StreamsJobs;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;

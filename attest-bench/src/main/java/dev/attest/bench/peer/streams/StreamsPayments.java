@@ -55,7 +55,7 @@ public final class StreamsPayments {
         System.exit(1);
     }
 
-    static Properties createTunedProperties() {
+    public static Properties createTunedProperties() {
         Properties properties = new Properties();
         properties.setProperty("processing.guarantee", StreamsConfig.EXACTLY_ONCE_V2);
         properties.setProperty("commit.interval.ms", "100");

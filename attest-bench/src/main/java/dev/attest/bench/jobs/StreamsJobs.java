@@ -1,8 +1,8 @@
-package dev.attest.bench.peer.streams;
+package dev.attest.bench.jobs;
 
-import dev.attest.bench.jobs.JobKind;
-import dev.attest.bench.jobs.JobSpec;
 import dev.attest.bench.peer.PeerArguments;
+import dev.attest.bench.peer.streams.JobsRocksDbTuning;
+import dev.attest.bench.peer.streams.StreamsPayments;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
