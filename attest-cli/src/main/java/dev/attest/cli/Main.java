@@ -1,8 +1,9 @@
 package dev.attest.cli;
 
-import dev.attest.changelog.LogDamageException;
 import dev.attest.cli.cluster.ClusterCommand;
 import dev.attest.cli.cluster.DemoCommand;
+import dev.attest.cli.common.Durations;
+import dev.attest.cli.common.ExitCodes;
 import dev.attest.cli.importer.CutoverCommand;
 import dev.attest.cli.importer.ExportCommand;
 import dev.attest.cli.importer.ImportCommand;
@@ -23,16 +24,9 @@ import dev.attest.cli.worker.PreflightCommand;
 import dev.attest.cli.worker.Preloader;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.LocalPaths;
-import dev.attest.log.LogException;
-import dev.attest.log.PositionLostException;
-import dev.attest.store.error.StoreException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
-import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,17 +34,13 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
-/** Parses the command line and maps errors to exit codes. */
+/** Parses the command line and runs its command. */
 @Command(
         name = "attest",
         versionProvider = Main.VersionProvider.class,
         description = "An exactly-once stream processor on Apache Kafka with crash-verified local state.",
         footer = "%nExit codes: 0 success, 1 a failed check, 2 a usage or configuration error.")
 public final class Main {
-    public static final int SUCCESS = 0;
-    public static final int FAILURE = 1;
-    public static final int USAGE_ERROR = 2;
-
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -71,7 +61,7 @@ public final class Main {
         for (int index = 0; index < arguments.length; index++) {
             // The JVM replaces undecodable bytes, so the argument would name another merchant or file.
             if (arguments[index].indexOf('\uFFFD') >= 0) {
-                return reportError(new IllegalArgumentException("argument " + (index + 1)
+                return ExitCodes.reportError(new IllegalArgumentException("argument " + (index + 1)
                         + " is not valid in the locale's encoding " + System.getProperty("native.encoding")
                         + ". Pass UTF-8, and set LC_ALL to an installed UTF-8 locale"));
             }
@@ -92,7 +82,7 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((error, unused) -> reportUsageError(error))
-                .setExecutionExceptionHandler((error, command, parseResult) -> reportError(error))
+                .setExecutionExceptionHandler((error, command, parseResult) -> ExitCodes.reportError(error))
                 .execute(arguments);
     }
 
@@ -108,30 +98,8 @@ public final class Main {
         try {
             return worker.call();
         } catch (RuntimeException e) {
-            return reportError(e);
+            return ExitCodes.reportError(e);
         }
-    }
-
-    /** Prints {@code error} and returns its exit code. Only an unexpected error gets a stack trace. */
-    public static int reportError(Throwable error) {
-        if (error instanceof CompletionException && error.getCause() != null) {
-            return reportError(error.getCause());
-        }
-        boolean isUsageError = error instanceof ConfigurationException || error instanceof IllegalArgumentException;
-        boolean isOperational = error instanceof LogException
-                || error instanceof StoreException
-                || error instanceof LogDamageException
-                || error instanceof PositionLostException
-                || error instanceof KafkaException
-                || error instanceof IllegalStateException;
-        if (isUsageError || isOperational) {
-            System.err.println("attest: " + error.getMessage());
-        } else if (error instanceof IOException || error instanceof UncheckedIOException) {
-            System.err.println("attest: " + error);
-        } else {
-            error.printStackTrace(System.err);
-        }
-        return isUsageError ? USAGE_ERROR : FAILURE;
     }
 
     /** Prints the full help only if a subcommand is missing, since it would push any other message off the screen. */
@@ -145,7 +113,7 @@ public final class Main {
         } else {
             command.usage(System.err);
         }
-        return USAGE_ERROR;
+        return ExitCodes.USAGE_ERROR;
     }
 
     private static List<Class<?>> listCommands() {

@@ -1,4 +1,4 @@
-/** The {@code attest} command, and the options that its subcommands share. */
+/** The entry point of the {@code attest} command. */
 @NullMarked
 package dev.attest.cli;
 

@@ -2,6 +2,7 @@ package dev.attest.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.cli.common.ExitCodes;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -35,7 +36,7 @@ class MainTest {
         ByteArrayOutputStream errors = new ByteArrayOutputStream();
         System.setErr(new PrintStream(errors, true, StandardCharsets.UTF_8));
         try {
-            assertThat(Main.execute(commandLine.split(" ", -1))).isEqualTo(Main.USAGE_ERROR);
+            assertThat(Main.execute(commandLine.split(" ", -1))).isEqualTo(ExitCodes.USAGE_ERROR);
         } finally {
             System.setErr(originalErrors);
         }

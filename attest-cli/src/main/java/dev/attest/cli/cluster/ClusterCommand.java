@@ -1,9 +1,9 @@
 package dev.attest.cli.cluster;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.JobOptions;
-import dev.attest.cli.Main;
-import dev.attest.cli.TextTable;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.JobOptions;
+import dev.attest.cli.common.TextTable;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.LocalCluster;
@@ -90,7 +90,7 @@ public final class ClusterCommand {
             isEveryProcessRunning &= pid.isPresent();
         }
         System.out.print(table);
-        return isEveryProcessRunning ? Main.SUCCESS : Main.FAILURE;
+        return isEveryProcessRunning ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
 
     @Command(

@@ -1,8 +1,8 @@
 package dev.attest.cli.cluster;
 
-import dev.attest.cli.JobOptions;
-import dev.attest.cli.Main;
-import dev.attest.cli.TextTable;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.JobOptions;
+import dev.attest.cli.common.TextTable;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.cli.status.StatusView;
 import dev.attest.cli.status.TaskRow;
@@ -67,7 +67,7 @@ public final class DemoCommand implements Callable<Integer> {
                     PaymentsCluster.startJob(cluster, directory, PARTITION_COUNT, Collections.nCopies(WORKER_COUNT, 0));
             CheckReport report = runScenario(cluster.getBootstrapServers(), workers);
             System.out.println("\nChecked every result against an independent model\n" + report);
-            return report.isValid() ? Main.SUCCESS : Main.FAILURE;
+            return report.isValid() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.attest.cli.cluster;
 
-import dev.attest.cli.JobOptions;
+import dev.attest.cli.common.JobOptions;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;

@@ -1,4 +1,4 @@
-package dev.attest.cli;
+package dev.attest.cli.common;
 
 import dev.attest.log.BatchHeader;
 import dev.attest.log.BatchPage;

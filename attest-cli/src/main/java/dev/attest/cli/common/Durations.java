@@ -1,4 +1,4 @@
-package dev.attest.cli;
+package dev.attest.cli.common;
 
 import java.time.Duration;
 import java.util.regex.Matcher;
@@ -6,12 +6,12 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses durations such as {@code 500ms}, {@code 30s}, {@code 15m}, {@code 12h} and {@code 7d}. */
-final class Durations {
+public final class Durations {
     private static final Pattern FORMAT = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d)");
 
     private Durations() {}
 
-    static Duration parseDuration(String text) {
+    public static Duration parseDuration(String text) {
         Matcher matcher = FORMAT.matcher(text);
         if (!matcher.matches()) {
             throw new TypeConversionException("'" + text + "' is not a whole number followed by ms, s, m, h or d");

@@ -1,4 +1,4 @@
-package dev.attest.cli;
+package dev.attest.cli.common;
 
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

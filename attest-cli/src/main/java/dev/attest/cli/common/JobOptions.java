@@ -1,4 +1,4 @@
-package dev.attest.cli;
+package dev.attest.cli.common;
 
 import dev.attest.api.Application;
 import dev.attest.api.Partitioner;

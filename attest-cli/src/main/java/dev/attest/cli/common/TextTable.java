@@ -1,4 +1,4 @@
-package dev.attest.cli;
+package dev.attest.cli.common;
 
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package dev.attest.cli.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.ConfigurationException;
 import dev.attest.migration.Cutover;
@@ -137,7 +137,7 @@ public final class CutoverCommand implements Callable<Integer> {
             if (isRelease && groupId != null) {
                 GroupTakeover.releaseGroup(cluster, cluster.getApplicationId(), inputTopic, groupId);
                 output.println("Consumer group " + groupId + " is not fenced any more.");
-                return Main.SUCCESS;
+                return ExitCodes.SUCCESS;
             }
             try (StatusSource status = new StatusSource(connection.createConfig())) {
                 StallFilter stalls = new StallFilter();
@@ -149,7 +149,7 @@ public final class CutoverCommand implements Callable<Integer> {
                         output);
             }
         }
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 
     private CutoverRequest createRequest(String applicationId) {

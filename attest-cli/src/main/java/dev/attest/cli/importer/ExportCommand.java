@@ -2,8 +2,8 @@ package dev.attest.cli.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
 import dev.attest.migration.Exporter;
 import dev.attest.migration.Jobs;
 import java.io.IOException;
@@ -70,6 +70,6 @@ public final class ExportCommand implements Callable<Integer> {
                     cluster.getApplicationId(), inputTopic, outputDirectory, shardCount, shardIndex, threadCount);
             Exporter.exportState(cluster, request, new PrintWriter(System.out, true, UTF_8));
         }
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 }

@@ -1,7 +1,7 @@
 package dev.attest.cli.importer;
 
 import dev.attest.api.Partitioner;
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.harness.load.PaymentSource;
 import dev.attest.harness.load.Workload;
 import dev.attest.migration.ImportSession;

@@ -3,7 +3,7 @@ package dev.attest.cli.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.RunningWorker;
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.config.ConfigurationException;
 import dev.attest.migration.ApplicationTasks;
 import dev.attest.migration.GroupTakeover;

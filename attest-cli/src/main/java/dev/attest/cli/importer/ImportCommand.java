@@ -3,8 +3,8 @@ package dev.attest.cli.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.api.Partitioner;
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
 import dev.attest.config.ConfigurationException;
 import dev.attest.migration.ImportSession;
 import dev.attest.migration.Importer;
@@ -93,7 +93,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
         if (isDryRun) {
             Importer.validateFiles(files, threadCount, output);
-            return Main.SUCCESS;
+            return ExitCodes.SUCCESS;
         }
         try (KafkaCluster cluster = new KafkaCluster(connection)) {
             var request = new Importer.Request(
@@ -110,6 +110,6 @@ public final class ImportCommand implements Callable<Integer> {
                 Importer.importFiles(cluster, request, output);
             }
         }
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 }

@@ -1,6 +1,6 @@
 package dev.attest.cli.importer;
 
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.KafkaScope;
 import dev.attest.harness.cluster.ClusterAdmin;

@@ -1,6 +1,6 @@
 package dev.attest.cli.importer;
 
-import dev.attest.cli.BatchIterator;
+import dev.attest.cli.common.BatchIterator;
 import dev.attest.config.ConfigurationException;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;

@@ -1,7 +1,7 @@
 package dev.attest.cli.importer;
 
 import dev.attest.RunningWorker;
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.execution.HandoverState;
 import dev.attest.migration.ApplicationTasks;
 import dev.attest.migration.RetiredInput;

@@ -1,7 +1,7 @@
 package dev.attest.cli.recover;
 
-import dev.attest.cli.BatchIterator;
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.BatchIterator;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.config.KafkaScope;
 import dev.attest.control.ControlRecord.PendingDeadLetter;
 import dev.attest.execution.DeadLetters;

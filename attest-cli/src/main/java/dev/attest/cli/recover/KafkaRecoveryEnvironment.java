@@ -1,7 +1,7 @@
 package dev.attest.cli.recover;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.ScratchDirectory;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ScratchDirectory;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.KafkaScope;

@@ -1,6 +1,6 @@
 package dev.attest.cli.recover;
 
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.control.ControlRecord.PendingDeadLetter;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlView;

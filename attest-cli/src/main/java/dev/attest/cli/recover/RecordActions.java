@@ -1,8 +1,8 @@
 package dev.attest.cli.recover;
 
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ControlSnapshot;
 import dev.attest.cli.recover.PendingDeadLetters.Outcome;
-import dev.attest.cli.state.ControlSnapshot;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.cli.status.StatusView;
 import dev.attest.cli.status.TaskRow;

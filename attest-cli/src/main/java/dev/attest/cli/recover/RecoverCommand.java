@@ -1,7 +1,7 @@
 package dev.attest.cli.recover;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
 import dev.attest.cli.importer.KafkaCluster;
 import dev.attest.migration.Successors;
 import dev.attest.plan.RefusalException;
@@ -124,11 +124,13 @@ public final class RecoverCommand implements Callable<Integer> {
             try (RecordActions records = new RecordActions(connection, isDryRun)) {
                 RecordId named =
                         topic == null || offset == null ? null : new RecordId(topic, partitions.get(0), offset);
-                return records.applyAction(action, partitions, named, deadLetterTopic) ? Main.SUCCESS : Main.FAILURE;
+                return records.applyAction(action, partitions, named, deadLetterTopic)
+                        ? ExitCodes.SUCCESS
+                        : ExitCodes.FAILURE;
             }
         }
         if (action.isEmpty()) {
-            return printReport() ? Main.FAILURE : Main.SUCCESS;
+            return printReport() ? ExitCodes.FAILURE : ExitCodes.SUCCESS;
         }
         Recovery recovery = createRecovery(isDryRun);
         ResultPolicy policy = createPolicy();
@@ -167,7 +169,7 @@ public final class RecoverCommand implements Callable<Integer> {
                                 + "': expected apply, retry, skip, dead-letter, resume, set-aside, reseed, move-input, complete-transaction, repin, accept-growth or unpin-windows");
         }
         recovery.printSummary();
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 
     /** Returns whether a task is halted or blocked. */

@@ -3,9 +3,9 @@ package dev.attest.cli.recover;
 import dev.attest.backup.Restoration;
 import dev.attest.backup.Restoration.Condition;
 import dev.attest.backup.Restoration.TaskStatus;
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
-import dev.attest.cli.ScratchDirectory;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.ScratchDirectory;
 import dev.attest.cli.importer.KafkaCluster;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.cli.status.TaskRow;
@@ -88,7 +88,7 @@ public final class RestoreCommand implements Callable<Integer> {
                         timeout);
             }
         }
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 
     private void requireNoSuccessor() {

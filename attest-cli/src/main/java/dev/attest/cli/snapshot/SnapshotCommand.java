@@ -2,10 +2,10 @@ package dev.attest.cli.snapshot;
 
 import dev.attest.backup.SnapshotCreation;
 import dev.attest.backup.SnapshotVerification;
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
-import dev.attest.cli.ScratchDirectory;
-import dev.attest.cli.TextTable;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.ScratchDirectory;
+import dev.attest.cli.common.TextTable;
 import dev.attest.cli.recover.KafkaRecoveryEnvironment;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.objectstore.ObjectStores;
@@ -122,7 +122,7 @@ public final class SnapshotCommand {
                             ? options.uri + " has no snapshot."
                             : intactCount + " snapshots of " + results.size() + " tasks are intact; " + findings.size()
                                     + " findings.");
-            return findings.isEmpty() && !results.isEmpty() ? Main.SUCCESS : Main.FAILURE;
+            return findings.isEmpty() && !results.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
         }
     }
 

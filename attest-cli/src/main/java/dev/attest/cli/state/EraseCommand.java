@@ -1,8 +1,8 @@
 package dev.attest.cli.state;
 
 import dev.attest.backup.ErasureSteps;
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
 import dev.attest.cli.recover.KafkaRecoveryEnvironment;
 import dev.attest.config.ConfigurationException;
 import dev.attest.log.InputNames;
@@ -48,6 +48,6 @@ public final class EraseCommand implements Callable<Integer> {
         if (tombstones.isEmpty()) {
             System.out.println("No task has a total of the merchant.");
         }
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 }

@@ -5,11 +5,12 @@ import dev.attest.api.Partitioner;
 import dev.attest.api.QueryResult;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.JobOptions;
-import dev.attest.cli.Main;
-import dev.attest.cli.ScratchDirectory;
-import dev.attest.cli.TotalsJson;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ControlSnapshot;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.JobOptions;
+import dev.attest.cli.common.ScratchDirectory;
+import dev.attest.cli.common.TotalsJson;
 import dev.attest.config.AttestConfig;
 import dev.attest.control.Agreement;
 import dev.attest.control.CandidateSet;
@@ -73,7 +74,7 @@ public final class GetCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         if (url != null) {
             System.out.println(new TotalsClient(url).fetchTotals(merchant, givenPartition));
-            return Main.SUCCESS;
+            return ExitCodes.SUCCESS;
         }
         AttestConfig config = connection.createReachableConfig();
         ApplicationProgram program =
@@ -105,7 +106,7 @@ public final class GetCommand implements Callable<Integer> {
                         + results.stream().map(QueryResult::partition).toList() + "; name one with --partition");
             }
             System.out.println(TotalsJson.formatTotals(merchant, results.get(0)));
-            return Main.SUCCESS;
+            return ExitCodes.SUCCESS;
         }
     }
 

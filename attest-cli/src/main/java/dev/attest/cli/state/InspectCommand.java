@@ -1,7 +1,7 @@
 package dev.attest.cli.state;
 
 import dev.attest.changelog.ChainCheck;
-import dev.attest.cli.TextTable;
+import dev.attest.cli.common.TextTable;
 import dev.attest.store.TaskReport;
 import java.nio.file.Path;
 import java.util.stream.Collectors;

@@ -1,6 +1,6 @@
 package dev.attest.cli.state;
 
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.cli.importer.KafkaCluster;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.config.AttestConfig;

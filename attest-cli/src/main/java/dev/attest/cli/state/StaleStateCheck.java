@@ -1,5 +1,6 @@
 package dev.attest.cli.state;
 
+import dev.attest.cli.common.ControlSnapshot;
 import dev.attest.log.InputNames;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.store.CommittedRecord;

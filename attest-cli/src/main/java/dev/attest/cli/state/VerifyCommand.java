@@ -1,8 +1,9 @@
 package dev.attest.cli.state;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.Main;
-import dev.attest.cli.TextTable;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ControlSnapshot;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.TextTable;
 import dev.attest.config.AttestConfig;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
@@ -73,7 +74,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 .filter(verdict -> verdict.kind() == Kind.REUSE || verdict.kind() == Kind.REPLAY)
                 .count();
         System.out.println(table + "\n" + usableCount + " of " + verdicts.size() + " task directories match the log.");
-        return usableCount == verdicts.size() ? Main.SUCCESS : Main.FAILURE;
+        return usableCount == verdicts.size() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
 
     private static ControlSnapshot readControl(Log log, Topics topics) {

@@ -1,9 +1,9 @@
 package dev.attest.cli.status;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.HttpEndpoints;
-import dev.attest.cli.HttpOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.HttpEndpoints;
+import dev.attest.cli.common.HttpOptions;
 import dev.attest.log.LogException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -46,11 +46,11 @@ public final class StatusCommand implements Callable<Integer> {
                 try {
                     printStatus(source.readStatus());
                 } catch (LogException e) {
-                    Main.reportError(e);
+                    ExitCodes.reportError(e);
                 }
             }
         }
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 
     private void printStatus(StatusView status) {

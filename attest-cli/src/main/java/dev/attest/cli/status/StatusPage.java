@@ -1,7 +1,7 @@
 package dev.attest.cli.status;
 
-import dev.attest.cli.HttpEndpoints;
-import dev.attest.cli.HttpEndpoints.Response;
+import dev.attest.cli.common.HttpEndpoints;
+import dev.attest.cli.common.HttpEndpoints.Response;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package dev.attest.cli.status;
 
-import dev.attest.cli.TextTable;
+import dev.attest.cli.common.TextTable;
 import dev.attest.placement.ClusterStatus;
 import dev.attest.runtime.Speed;
 import dev.attest.runtime.Stall;

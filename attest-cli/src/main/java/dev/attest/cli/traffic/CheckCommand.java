@@ -1,8 +1,8 @@
 package dev.attest.cli.traffic;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.JobOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.JobOptions;
 import dev.attest.config.KafkaScope;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlReader;
@@ -132,7 +132,7 @@ public final class CheckCommand implements Callable<Integer> {
                 reportWaits(waits);
             }
             System.out.println(report);
-            return report.isValid() ? Main.SUCCESS : Main.FAILURE;
+            return report.isValid() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
         }
     }
 

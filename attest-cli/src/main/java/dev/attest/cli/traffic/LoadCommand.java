@@ -1,8 +1,8 @@
 package dev.attest.cli.traffic;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.JobOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.JobOptions;
 import dev.attest.cli.importer.GeneratedImport;
 import dev.attest.config.KafkaScope;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -104,7 +104,7 @@ public final class LoadCommand implements Callable<Integer> {
         } else {
             sendPayments();
         }
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 
     private void sendPayments() {

@@ -1,6 +1,6 @@
 package dev.attest.cli.upgrade;
 
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlReader;

@@ -3,11 +3,11 @@ package dev.attest.cli.worker;
 import dev.attest.Attest;
 import dev.attest.RunningWorker;
 import dev.attest.api.CounterSpec;
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.HttpEndpoints;
-import dev.attest.cli.HttpOptions;
-import dev.attest.cli.JobOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.HttpEndpoints;
+import dev.attest.cli.common.HttpOptions;
+import dev.attest.cli.common.JobOptions;
 import dev.attest.config.AttestConfig;
 import dev.attest.config.ConfigurationException;
 import dev.attest.config.LocalPaths;
@@ -161,7 +161,7 @@ public final class PaymentsCommand implements Callable<Integer> {
             throw e;
         }
         startup.join().getTermination().exceptionally(error -> null).join();
-        return Main.SUCCESS;
+        return ExitCodes.SUCCESS;
     }
 
     private RunningWorker startWorker() {
@@ -195,7 +195,7 @@ public final class PaymentsCommand implements Callable<Integer> {
     private static void handleShutdown(CompletableFuture<RunningWorker> startup) {
         if (!startup.isDone()) {
             // There is no task to hand over yet, and the checks of Kafka can block for a minute.
-            Runtime.getRuntime().halt(Main.SUCCESS);
+            Runtime.getRuntime().halt(ExitCodes.SUCCESS);
         } else if (!startup.isCompletedExceptionally()) {
             Runtime.getRuntime().halt(stopWorker(startup.join()));
         }
@@ -206,9 +206,9 @@ public final class PaymentsCommand implements Callable<Integer> {
         try {
             worker.close();
             worker.getTermination().join();
-            return Main.SUCCESS;
+            return ExitCodes.SUCCESS;
         } catch (RuntimeException e) {
-            return Main.reportError(e);
+            return ExitCodes.reportError(e);
         }
     }
 

@@ -1,9 +1,9 @@
 package dev.attest.cli.worker;
 
 import dev.attest.Attest;
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.JobOptions;
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ExitCodes;
+import dev.attest.cli.common.JobOptions;
 import dev.attest.log.PreflightReport;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,6 +30,6 @@ public final class PreflightCommand implements Callable<Integer> {
                 report.problems().isEmpty() ? "PASSED" : "FAILED",
                 report.problems().size(),
                 report.warnings().size());
-        return report.problems().isEmpty() ? Main.SUCCESS : Main.FAILURE;
+        return report.problems().isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
 }

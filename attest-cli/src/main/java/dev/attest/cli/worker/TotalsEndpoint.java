@@ -2,8 +2,8 @@ package dev.attest.cli.worker;
 
 import dev.attest.RunningWorker;
 import dev.attest.api.QueryResult;
-import dev.attest.cli.HttpEndpoints.Response;
-import dev.attest.cli.TotalsJson;
+import dev.attest.cli.common.HttpEndpoints.Response;
+import dev.attest.cli.common.TotalsJson;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
 import java.util.List;

@@ -1,8 +1,8 @@
-package dev.attest.cli;
+package dev.attest.cli.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.cli.HttpEndpoints.Response;
+import dev.attest.cli.common.HttpEndpoints.Response;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;

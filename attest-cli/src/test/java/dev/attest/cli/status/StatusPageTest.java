@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.attest.cli.HttpEndpoints;
+import dev.attest.cli.common.HttpEndpoints;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
 import dev.attest.api.Topic;
-import dev.attest.cli.HttpEndpoints;
+import dev.attest.cli.common.HttpEndpoints;
 import dev.attest.config.AttestConfig;
 import dev.attest.harness.cluster.FreePorts;
 import dev.attest.log.LogException;

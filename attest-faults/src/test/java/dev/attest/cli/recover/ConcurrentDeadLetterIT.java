@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.attest.cli.ConnectionOptions;
-import dev.attest.cli.state.ControlSnapshot;
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.common.ControlSnapshot;
 import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlWriter;
 import dev.attest.execution.DeadLetters;

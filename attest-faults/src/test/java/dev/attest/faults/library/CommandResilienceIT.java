@@ -2,7 +2,7 @@ package dev.attest.faults.library;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.cli.status.StatusSource;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;

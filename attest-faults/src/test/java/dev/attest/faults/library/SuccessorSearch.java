@@ -1,6 +1,6 @@
 package dev.attest.faults.library;
 
-import dev.attest.cli.ConnectionOptions;
+import dev.attest.cli.common.ConnectionOptions;
 import dev.attest.cli.importer.KafkaCluster;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.migration.Successors;

@@ -2,7 +2,7 @@ package dev.attest.faults.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.cli.Main;
+import dev.attest.cli.common.ExitCodes;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
@@ -111,7 +111,7 @@ class MisconfiguredWorkerIT {
                 Map.of())) {
             assertThat(worker.waitForExit(Duration.ofMinutes(1)))
                     .as(worker::readLog)
-                    .isEqualTo(Main.USAGE_ERROR);
+                    .isEqualTo(ExitCodes.USAGE_ERROR);
             return worker.readLog();
         }
     }

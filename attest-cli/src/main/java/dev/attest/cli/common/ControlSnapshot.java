@@ -1,4 +1,4 @@
-package dev.attest.cli.state;
+package dev.attest.cli.common;
 
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord.Halt;
@@ -38,21 +38,21 @@ public final class ControlSnapshot {
         return control;
     }
 
-    LogDescription getDescription() {
+    public LogDescription getDescription() {
         return description;
     }
 
     /** Returns 0 unless {@code topic} is pinned and exists. */
-    int getPartitionCount(String topic) {
+    public int getPartitionCount(String topic) {
         LogDescription.Topic described = description.topics().get(topic);
         return described == null ? 0 : described.getPartitionCount();
     }
 
-    List<Identity> getIdentities() {
+    public List<Identity> getIdentities() {
         return control.getIdentities();
     }
 
-    List<String> listPinnedTopics() {
+    public List<String> listPinnedTopics() {
         return getIdentities().stream()
                 .flatMap(identity -> identity.topics().keySet().stream())
                 .distinct()
@@ -61,7 +61,7 @@ public final class ControlSnapshot {
 
     /** Returns why every copy of the task halts whatever its files hold, or null. */
     @Nullable
-    String findHaltReason(int partition) {
+    public String findHaltReason(int partition) {
         Halt halt = control.getTask(partition).halt();
         if (halt != null) {
             return "a halt is published: " + halt.reason();
