@@ -13,10 +13,14 @@ public final class AcquisitionTrace {
 
     /** The ends of the steps, in order. */
     public enum Step {
+        /** Only in a planned move, where {@link #CLAIMED} includes the previous owner's release. */
+        RELEASE_REQUESTED,
         CLAIMED,
         FENCED,
         BARRIER_APPENDED,
         BARRIER_READ,
+        TOPICS_CHECKED,
+        TEAR_CHECKED,
         VERIFIED,
         INPUT_PROCESSED,
         COMMIT_STARTED,

@@ -131,6 +131,7 @@ public final class SessionClaim {
         if (!isReadBack) {
             isAwaitingRelease = !startRemovals(task, getClaimOffset());
             if (isAwaitingRelease) {
+                trace.recordStep(AcquisitionTrace.Step.RELEASE_REQUESTED);
                 return task.isOwner(context.worker()) ? Status.PENDING : Status.FAILED;
             }
             isReadBack = true;

@@ -166,10 +166,12 @@ public final class Verifier {
             waitFor("the transaction coordinator to store the state flag");
             return null;
         }
+        claim.getTrace().recordStep(AcquisitionTrace.Step.TOPICS_CHECKED);
         isAwaitingBatches = true;
         if (!pollTearCheck(passed)) {
             return null;
         }
+        claim.getTrace().recordStep(AcquisitionTrace.Step.TEAR_CHECKED);
         EvidenceVerification.Status status = evidence.poll(passed);
         isAwaitingBatches = !hasComparedBatches();
         if (status != EvidenceVerification.Status.ENDED) {

@@ -76,6 +76,7 @@ public final class WarmUp {
 
     /** Ends the warm-up for good. */
     private void cancel() {
+        LOGGER.info("The warm-up ends after {} records in {} ms", recordCount, processingMs);
         remainingRunCount = 0;
         encoder = null;
         clearSelection();
@@ -151,7 +152,6 @@ public final class WarmUp {
             task.reportStoreFailure(e);
         }
         if (isComplete(host.getNowMs())) {
-            LOGGER.debug("The warm-up processed {} records in {} ms", recordCount, processingMs);
             cancel();
         }
         if (run == null) {
