@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-The simulation replaces Kafka with a model, so it says nothing about `log.kafka`: the batch writer, the fence and the marker guard. The tests on real processes injected one fault at a time and never lost a message. This check was written from the promises, not from the code, and it is what [testing](../docs/testing.md#chaos-tests) describes.
+The simulation replaces Kafka with a model, so it says nothing about `log.kafka`: the batch writer, the fence and the marker guard. The tests on real processes injected one fault at a time and never lost a message. This check was written from the promises, not from the code, and it is what [testing](../attest-faults/README.md#chaos-tests) describes.
 
 ## What the existing checker cannot see
 

@@ -4,7 +4,7 @@ The measurements that were published up to commit cf5b364, before format version
 
 ## Performance
 
-Each figure here is from one machine; [cluster tests](#tests-on-separate-machines) has those from many, and real power losses. The peers are tuned Kafka Streams 4.4.0 and Flink 2.2.1, with the [settings listed here](../docs/peers.md). attest ran with its defaults unless noted.
+Each figure here is from one machine; [cluster tests](#tests-on-separate-machines) has those from many, and real power losses. The peers are tuned Kafka Streams 4.4.0 and Flink 2.2.1, with the [settings listed here](../attest-bench/README.md). attest ran with its defaults unless noted.
 
 ![The longest wait through the kill of one of three workers](images/kill-2500.svg)
 
@@ -89,7 +89,7 @@ Commit 39aacee on the idle machine: 16 one-core workers, 205 partitions, 900,000
 | Measure | attest | attest at 01ab685 | Kafka Streams | Target |
 | --- | --- | --- | --- | --- |
 | p99 wait, ms, with Kafka's replica assignment and four replica fetchers | 313 (300 to 339), n=3 | 408 (400 to 464), n=3 | 2,215, n=1 | 300: **missed** |
-| The same with [aligned topics](../docs/placement.md#the-target) and one fetcher, as in the next rows | 256 (219 to 297), n=3 | 419, n=1 | 1,935 (1,619 to 2,231), n=3 | 300, and half the peer's: met |
+| The same with [aligned topics](../attest-runtime/design/placement.md#the-target) and one fetcher, as in the next rows | 256 (219 to 297), n=3 | 419, n=1 | 1,935 (1,619 to 2,231), n=3 | 300, and half the peer's: met |
 | Stall, s, of a worker killed and launched again 4 s later | 1.41 (1.51), n=9 | 1.79 (1.89), n=3 | 27.1 (27.7), n=3 | Median 1.5, worst 2: met |
 | Tasks handed back, s | 0.44 (0.59), n=9 | 0.82 (0.82), n=3 | | 0.5: **missed** in the worst case |
 
@@ -263,8 +263,8 @@ All 224 million results, those of a warm-up included, were correct. No task star
 | 16 workers killed at once, and restarted with an empty page cache | 10.5 s | | 2 s: **missed** |
 | Tasks handed back to a restarted worker | up to 2.1 s | | 0.5 s: **missed** |
 
-- The peer's figures are from an earlier cluster of the same workers, with 78 such brokers and Kafka's default replica assignment, on which attest 0.1.0 had a p99 of 670-810 ms. It had its [tuned settings](../docs/peers.md), its default transaction timeout of 10 s, and empty state, and was measured 105 to 135 s after the load began.
-- A task has one standby, so losing a tenth of the workers takes both copies of about 1% of the tasks, which then wait for a restart. Standbys in other [zones](../docs/placement.md) avoid that when a zone fails.
+- The peer's figures are from an earlier cluster of the same workers, with 78 such brokers and Kafka's default replica assignment, on which attest 0.1.0 had a p99 of 670-810 ms. It had its [tuned settings](../attest-bench/README.md), its default transaction timeout of 10 s, and empty state, and was measured 105 to 135 s after the load began.
+- A task has one standby, so losing a tenth of the workers takes both copies of about 1% of the tasks, which then wait for a restart. Standbys in other [zones](../attest-runtime/design/placement.md) avoid that when a zone fails.
 
 ### 1,000 workers
 

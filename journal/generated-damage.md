@@ -2,7 +2,7 @@
 
 **Problem.** The simulation had 17 listed kinds of damage. Each was applied once, to idle workers with a checkpoint of every commit, and followed by scripted steps. None lost only output, and the simulated lost tail kept records decided after their marker was gone, which Kafka never does. So model testers on real brokers found the losses, and the simulation did not.
 
-**Decision.** Derive a partition's producer states from its batches, give Kafka's two internal topics undo logs, and draw operations, targets, partitions, offsets and instants. The [manual](../docs/testing.md#damage) lists the properties.
+**Decision.** Derive a partition's producer states from its batches, give Kafka's two internal topics undo logs, and draw operations, targets, partitions, offsets and instants. The [manual](../attest-faults/README.md#damage) lists the properties.
 
 | Option for the oracle | Outcome |
 | --- | --- |

@@ -19,7 +19,7 @@
 
 With an empty disk, Kafka then looked as it does after `attest reset`, and all results repeated.
 
-**Fix.** Workers at feature level 3 set a [state flag](../docs/formats.md#evidence-of-lost-commits) in the transaction coordinator ([its encoding](state-flag-timeout.md)), and `reset` clears it before it deletes anything. A set flag contradicts a first start, as the group's offsets do. The `reset` of 0.1.0 and of 0.2.0 cannot leave it set: each exits with 1 on an application at level 3, as a run of both showed. A worker's write cites the flag's producer epoch, so a delayed one cannot undo a reset.
+**Fix.** Workers at feature level 3 set a [state flag](../attest-runtime/design/formats.md#evidence-of-lost-commits) in the transaction coordinator ([its encoding](state-flag-timeout.md)), and `reset` clears it before it deletes anything. A set flag contradicts a first start, as the group's offsets do. The `reset` of 0.1.0 and of 0.2.0 cannot leave it set: each exits with 1 on an application at level 3, as a run of both showed. A worker's write cites the flag's producer epoch, so a delayed one cannot undo a reset.
 
 | Rejected evidence | Why |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 **Problem.** A [rebuild through Kafka](rebuild.md) reaches about 2 million IDs/s on one core, and its formats allow 12
 million at best. The target for a new copy is 10 million, from the start of the process. Runs are immutable, so a peer can
-send them as they are. The [manual](../docs/state-transfer.md) describes the result.
+send them as they are. The [manual](../attest-runtime/design/state-transfer.md) describes the result.
 
 ## Two designs
 

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps docs/testing.md from naming a test, a fault or an invariant that no longer exists. */
+/** Keeps attest-faults/README.md from naming a test, a fault or an invariant that no longer exists. */
 class GuaranteesTest {
     private static final Path ROOT = Path.of("..");
 
@@ -23,7 +23,7 @@ class GuaranteesTest {
     void everyNamedClassAndMemberExists() throws IOException {
         List<Path> sources = listSources();
         List<MatchResult> references = REFERENCE
-                .matcher(Files.readString(ROOT.resolve("docs/testing.md")))
+                .matcher(Files.readString(ROOT.resolve("attest-faults/README.md")))
                 .results()
                 .toList();
         StringBuilder simulation = new StringBuilder();

@@ -136,7 +136,7 @@ public final class History {
                 .toList();
     }
 
-    /** Returns the key of a partition's position in a commit, as {@code docs/formats.md} defines it. */
+    /** Returns the key of a partition's position in a commit, as {@code attest-runtime/design/formats.md} defines it. */
     public String formatName(String topic, int partition) {
         return partition < tasks.size() ? topic : topic + "@" + partition;
     }
