@@ -46,14 +46,13 @@ The first version searched only the output of a payments job that starts at the 
 the loss of all other evidence, a job whose input had expired or was recreated started as new: totals restarted at 0 and old IDs
 were accepted, without a halt. We had guarded against repeated results, and overlooked that lost state also makes new ones wrong.
 
-**Decision.** Any sampled result refuses a job without a `HELD` input, in each output that no other application writes. Without a
-format, any committed transaction does, also if the inputs are empty. The comparison with the input remains for the other outputs.
+**Decision.** Any sampled result refuses the start. Without a format, any committed transaction does, also if the inputs are empty.
+The comparison with the input only makes the message more exact.
 
 | Rejected | Why |
 | --- | --- |
 | Refuse only if the named offset is outside the input's range | A recreated input that has been refilled has another record there |
 | Ignore results before `--start-from` | The option stays in a deployment, and `end` is after every result |
-| Refuse beside another application too | Applications with different inputs may share an output, and a result does not name its topic |
 
 **Cost.** A new application whose output has the results of a deleted application, or of another system, needs `attest reset` or
 `topics.shared.with` once. One test admitted a result of another input that no application explained. That is the state after a
@@ -68,13 +67,22 @@ wrong ID whose Kafka user cannot read the right application's control topic.
 | --- | --- | --- |
 | The application ran, and retention or compaction removed all its results | It is new, and its output has only expired records of others | Every topic is byte for byte the same. Any recorded evidence is among the lost state. Refusing each input that has records would refuse almost every first start, and the override would become routine |
 | A job with a `HELD` input took over from another system, and added results | It is about to take over, and the output has only the old system's transactions | Both systems write the same format, which attest cannot parse, and the start offsets are known only to the job's own code, after the start. Every healthy handover has this evidence, so a refusal would always be overridden |
-| The application ran, its results' input records are gone, and another application writes the same output, or it has `--start-from-group` | It is new, and the results are the other writer's | A result names neither its application nor its input topic |
 | A few results lie between the samples, among many records of other producers | The output has only those producers' records | Only a read of the whole output does, which can be terabytes before the first result. Any transactional record refuses a job without a format, so this needs plain records there |
 
-**Model review,** before the third pair was added. Agreed. The last pair is decidable, but not cheaply. On a real broker, three concurrent first starts, and a second
+**Model review.** Agreed. The last pair is decidable, but not cheaply. On a real broker, three concurrent first starts, and a second
 ID after the loss of the first one's control topic or of all its topics, were refused.
 
-A later model reviewer agreed to the third pair only for `--start-from-group`, where every healthy takeover has that evidence. Beside
-another application, a refusal that `topics.shared.with` overrides is a safe default, so that case is a known issue.
+## Two exemptions that were wrong
+
+A result without its input record did not count beside another application, or under `--start-from-group`. We listed both as an
+assumption, because a result names neither its application nor its input topic. A model reviewer disagreed with the first.
+
+| Exemption | Why it was wrong | Now |
+| --- | --- | --- |
+| Another application writes the output | A refusal is a safe default. Few applications share an output, and they need the override once | Refused. The message names that application |
+| `--start-from-group` | The evidence differs: an exactly-once predecessor has no committed result at or after its group's offsets, and each of this application's results is one | Such a result counts without its input record |
+
+So every output is searched in the same way. The message advises `attest reset` before `topics.shared.with`, because a reset
+counts only until the application starts, whereas a setting can stay in a deployment.
 
 **Tests.** `FirstStartAdmissionTest`, `LostTopicsTest`, and the mutations `first-start-*`.

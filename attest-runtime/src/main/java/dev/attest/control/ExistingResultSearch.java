@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -24,8 +23,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for a committed result of this application, unless it was reset. In {@code exclusiveOutputs} any result counts, because
- * its input record can have expired or been deleted. In other outputs it must belong to a record that an input still has.
+ * Looks for a committed result of this application, unless it was reset. Any result counts, because it names neither its
+ * application nor its input topic, and its input record can be gone. One whose record an input still has is reported first.
  * Without a {@link ResultFormat}, any record of a committed transaction can be a result. The search samples each
  * output partition at exponentially growing distances from its end, so its cost is logarithmic in the partition's size.
  */
@@ -41,7 +40,6 @@ final class ExistingResultSearch {
 
     private final Log log;
     private final List<String> inputs;
-    private final Set<String> exclusiveOutputs;
     private final Identity actual;
     private final @Nullable ResultFormat format;
     private final ToLongFunction<TopicPartition> startOffsets;
@@ -54,7 +52,6 @@ final class ExistingResultSearch {
             Log log,
             List<String> inputs,
             List<String> outputs,
-            Set<String> exclusiveOutputs,
             Identity actual,
             @Nullable ResultFormat format,
             ToLongFunction<TopicPartition> startOffsets,
@@ -62,34 +59,21 @@ final class ExistingResultSearch {
         this.startOffsets = startOffsets;
         this.log = log;
         this.inputs = inputs;
-        this.exclusiveOutputs = exclusiveOutputs;
         this.actual = actual;
         this.format = format;
         this.scheduling = scheduling;
         remainingPartitions = new Request<>(
-                "read the state flag and the offsets of the inputs",
+                "read the state flag",
                 scheduling,
                 () -> log.isStateFlagCleared()
-                        .thenCombine(
-                                hasInputRecords(),
-                                (wasReset, hasInput) -> streamPartitions(outputs)
-                                        .filter(output ->
-                                                !wasReset && (hasInput || exclusiveOutputs.contains(output.topic())))
-                                        .iterator()));
+                        .thenApply(wasReset ->
+                                streamPartitions(wasReset ? List.of() : outputs).iterator()));
     }
 
     private Stream<TopicPartition> streamPartitions(List<String> topics) {
         return topics.stream()
                 .flatMap(topic -> IntStream.range(0, getPartitionCount(topic))
                         .mapToObj(index -> new TopicPartition(topic, index)));
-    }
-
-    private CompletableFuture<Boolean> hasInputRecords() {
-        return streamPartitions(inputs)
-                .map(input -> log.getOffsets(input).thenApply(range -> range.start() < range.end()))
-                .reduce(
-                        CompletableFuture.completedFuture(false),
-                        (first, second) -> first.thenCombine(second, Boolean::logicalOr));
     }
 
     /** Returns whether the search has ended. */
@@ -177,7 +161,6 @@ final class ExistingResultSearch {
         }
         Optional<String> unmatchedResult = results.stream()
                 .map(Sample::record)
-                .filter(result -> exclusiveOutputs.contains(result.topic()))
                 .findFirst()
                 .map(result -> describePosition(result) + " can be the result of an earlier record of " + inputs);
         return search.thenApply(found -> found.or(() -> unmatchedResult));

@@ -7,7 +7,7 @@ import dev.attest.log.Topics;
 import dev.attest.program.Program;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -28,8 +28,8 @@ final class FirstStartAdmission {
     private final List<String> inputs;
     private final List<String> outputs;
 
-    /** The outputs whose results neither another application nor the old system of a handover explains. */
-    private final Set<String> exclusiveOutputs;
+    /** The IDs of the other applications that write one of {@link #outputs}. */
+    private final List<String> otherWriterIds = new ArrayList<>();
 
     private final boolean hasHeldInput;
     private final Identity actual;
@@ -63,7 +63,6 @@ final class FirstStartAdmission {
         outputs = topics.outputs().stream()
                 .filter(topic -> !topics.managed().contains(topic))
                 .toList();
-        exclusiveOutputs = new HashSet<>(hasHeldInput || inputs.isEmpty() ? List.of() : outputs);
     }
 
     /**
@@ -97,7 +96,9 @@ final class FirstStartAdmission {
             if (!other.pollControlTopic()) {
                 return false;
             }
-            exclusiveOutputs.removeIf(other::writesTopic);
+            if (outputs.stream().anyMatch(other::writesTopic)) {
+                otherWriterIds.add(other.getId());
+            }
             refusal = findConflict(other);
             other = null;
         }
@@ -139,7 +140,7 @@ final class FirstStartAdmission {
         }
         if (results == null) {
             results = new ExistingResultSearch(
-                    log, inputs, outputs, exclusiveOutputs, actual, format, startOffsets, scheduling);
+                    log, inputs, inputs.isEmpty() ? List.of() : outputs, actual, format, startOffsets, scheduling);
         }
         if (!results.poll()) {
             return false;
@@ -149,7 +150,9 @@ final class FirstStartAdmission {
             refusal = finding
                     + ", so this new application could repeat results. Check application.id. If the application's"
                     + " topics were lost, start a worker that has its disk, run 'attest restore', or restore a backup"
-                    + " (docs/runbook.md). To start without its state, run 'attest reset' first. If another system wrote that record, give any name of it in "
+                    + " (docs/runbook.md). To start without its state, or if "
+                    + (otherWriterIds.isEmpty() ? "another system" : "application '" + otherWriterIds.get(0) + "'")
+                    + " wrote that record, run 'attest reset' on this one first. Or, for this start only, name that writer in "
                     + AttestConfig.TOPICS_SHARED_WITH;
         }
         return true;

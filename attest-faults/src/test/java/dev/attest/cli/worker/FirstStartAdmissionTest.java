@@ -152,14 +152,17 @@ class FirstStartAdmissionTest {
     }
 
     @Test
-    void resultsOfAnotherApplicationWithAnotherInputAreAccepted() {
+    void resultBesideAnotherApplicationCausesARefusalUntilAResetOrADeclaration() {
         assertAdmitted(new Host("other", "other-input", "output"));
         appendResult("p-2").commit();
-        assertAdmitted(new Host("without-input", "empty-input", "output"));
-
         Host host = new Host("app", "input", "output");
-        appendPayment("p-1");
-        assertAdmitted(host);
+        assertRefused(host, "can be the result of an earlier record of [input]");
+        assertThat(host.refusal).contains("application 'other'");
+
+        assertAdmitted(new Host("declared", "empty-input", "output", "other"));
+        assertThat(scheduler.runUntil(cluster.connect("app").clearStateFlag()::isDone, 1_000))
+                .isTrue();
+        assertAdmitted(new Host("app", "input", "output"));
     }
 
     @Test
@@ -199,11 +202,23 @@ class FirstStartAdmissionTest {
     }
 
     @Test
-    void takeoverAcceptsResultsWhosePaymentsAreGone() {
-        isHeld = true;
+    void takeoverIsRefusedAfterAResultAtItsStartOffsetWhosePaymentIsGone() {
+        takeOverAt(0);
         Host host = new Host("app", "input", "output");
         appendResult("p-1").commit();
-        assertAdmitted(host);
+        assertRefused(host, "can be the result of an earlier record of [input]");
+
+        takeOverAt(1);
+        assertAdmitted(new Host("app", "input", "output"));
+    }
+
+    private void takeOverAt(long offset) {
+        isHeld = true;
+        resultFormat = new PatternResultFormat(
+                PaymentResults.RESULT_PATTERN,
+                PaymentResults::parsePaymentId,
+                ImportContent::findTakeoverOffsets,
+                partition -> offset);
     }
 
     @Test
@@ -223,7 +238,7 @@ class FirstStartAdmissionTest {
         assertRefused(host, "offset 0 of output-39 is committed, and can be a result of [input]");
 
         assertAdmitted(new Host("app", "input", "output", "another-system"));
-        assertAdmitted(new Host("without-input", "empty-input", "output"));
+        assertRefused(new Host("without-input", "empty-input", "output"), "application 'app'");
     }
 
     @Test
@@ -248,33 +263,19 @@ class FirstStartAdmissionTest {
 
     @Test
     void takeoverIsRefusedOnlyAfterACommittedResultAtItsStartOffset() {
-        isHeld = true;
-        resultFormat = new PatternResultFormat(
-                PaymentResults.RESULT_PATTERN,
-                PaymentResults::parsePaymentId,
-                ImportContent::findTakeoverOffsets,
-                partition -> 0);
+        takeOverAt(0);
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");
         appendResult("p-1").commit();
         assertRefused(host, "is already the result of offset 0 of input-39");
 
-        resultFormat = new PatternResultFormat(
-                PaymentResults.RESULT_PATTERN,
-                PaymentResults::parsePaymentId,
-                ImportContent::findTakeoverOffsets,
-                partition -> 1);
+        takeOverAt(1);
         assertAdmitted(new Host("app", "input", "output"));
     }
 
     @Test
     void takeoverAcceptsTheResultsOfASystemWithoutTransactions() {
-        isHeld = true;
-        resultFormat = new PatternResultFormat(
-                PaymentResults.RESULT_PATTERN,
-                PaymentResults::parsePaymentId,
-                ImportContent::findTakeoverOffsets,
-                partition -> 0);
+        takeOverAt(0);
         Host host = new Host("app", "input", "output");
         appendPayment("p-1");
         cluster.append(createResult("p-1"));
