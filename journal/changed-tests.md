@@ -145,7 +145,7 @@ An independent model reviewer read the changes to the oracle, invariants, simula
 
 **As strict.** `StuckTransactionTest` and `TornTransactionTest`'s burst changed their timing to reach the same state, which their assertions require. `CommitCycleTest`'s load follows a threshold that rose from 15 to 25 ms. `StageBacklogTest` expects the documented time of a handler's record. Also `TornShares`, `History`, `TaskChecker`, the tests that only gained `uses`, and the refreshed mutations. `ChangelogSufficesForRebuild` is stricter.
 
-**Up to b8208ee2.** The failover tests accept the loss that doubts the mirror's producer IDs, and `ResultAlignmentTest` passes `--results-match` after a new refusal. Both follow a more cautious product, and still require exact results. But no seeded failover uses `--mirror-first`, and `FailoverRun` avoids a resend as a producer's first record. That resend loses its `duplicate` result with the option. It looks like a mirror with a new producer ID, yet it is no valid assumption: printing the loss is a safe default, and the input's end offsets when the mirror stops would decide it. It is a known issue.
+**Up to b8208ee2.** The failover tests accept the loss that doubts the mirror's producer IDs, and `ResultAlignmentTest` passes `--results-match` after a new refusal. Both follow a more cautious product, and still require exact results. But no seeded failover uses `--mirror-first`, and `FailoverRun` avoids a resend as a producer's first record. That resend loses its `duplicate` result with the option. It looks like a mirror with a new producer ID, yet it is no valid assumption: printing the loss is a safe default, and the input's end offsets when the mirror stops would decide it. It is [fixed](region-failover.md#a-resend-under---mirror-first), and seeded failovers whose producers have waited now use the option.
 
 ## Two tests that depended on the simulation's timing
 

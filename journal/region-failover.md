@@ -47,6 +47,26 @@ A mirror whose partition moves to another task and back looks like two producers
 
 Two producers cannot be told from a mirror with a new ID: a transactional one that wrote only between two of the mirror's IDs, and one whose first records equal unmirrored ones. So without the option, every second ID among the records that get no new result is a printed loss, and the manual lets producers switch after the mirror has stopped.
 
+## A resend under `--mirror-first`
+
+The option switched off every check of producer IDs, although it only states an order. A payment that was sent again after the mirror had stopped, with its timestamp, then took the result of its unmirrored original, and got no `duplicate` result.
+
+| Option | Outcome |
+| --- | --- |
+| Remove the option | Every failover reads the input's whole retention |
+| Record the input's end when the mirror stops | Exact, but producers must wait for a command, and nothing detects one that did not |
+| Print a loss for every second ID | Safe. But Kafka replaces a producer's ID after 32,767 transactions, so a busy mirror would make the acceptance routine |
+| **Print it only for an ID that has not written the output** | Chosen. While the workers wait, only the mirror writes there, and one `DescribeProducers` for each partition lists its IDs |
+
+Both modes now use that check. The option saves only the read before the position, and lets a record of the mirror prove the IDs before it. A mirror also copies in order, so an unknown producer's record whose result follows a missing record's is a resend, and gets its own result. That rule spares producers with eight consecutive results, because a mirror that has skipped records would otherwise repeat results unnoticed. A resend that begins exactly at the mirror's end remains a printed loss.
+
+## Two suspicions from reading
+
+Both were true.
+
+- **A transactional retry was taken for `LogAppendTime`.** Before any snapshot has a result, the first transaction in the input was taken for the mirror's. A retry has its original's ID and a later timestamp, so the plan ignored timestamps. It printed a false loss, and under `--mirror-first` not the true one: the retry got no result. The comparison now prefers a known ID of the mirror, and otherwise prints both.
+- **A state ahead of a mirror whose input and output end together.** `move-input` rewound only if the input had a further record. Otherwise the totals kept payments that had neither a record nor a result there, and their resends were duplicates. It now rewinds in both cases. If it cannot, a mirror whose last input was a transaction needs `--results-match`, because a marker looks like a missing payment.
+
 ## Time
 
 `attest-bench/scripts/measure-snapshots failover --ids 10000000`, with 13 tasks and MirrorMaker 2. Both brokers, the worker and the command shared four cores of a busy machine. Each row is one run, in which every result was right. Neither read the whole input, as with `--mirror-first`.
@@ -71,4 +91,4 @@ Waiting workers keep a second directory for each task, because a wipe deletes th
 - The first simulated runs chose a snapshot of the *waiting* region. A task learns that its input is held only from its first commit, which was the snapshot's own.
 - The waiting tasks have told the control topic that their empty states fit every partitioner. Without a reset of those reports, one task accepted a misrouted merchant of another that was still loading.
 - The import topic cannot be mirrored: a waiting worker would process it, and a cut-over's record in it has the other cluster's offsets. So a task takes a snapshot after each import.
-- Open: if a task has read nothing after its last skipped record, a later restore in place cannot tell that record from one whose result is lost. It prints missing results, and `--results-match` continues.
+- If a task had read nothing after its last skipped record, a later restore in place took that record for one whose result was lost. The commits now keep the last skipped range.

@@ -195,6 +195,9 @@ public interface Log extends AutoCloseable {
     /** Returns the producer that holds the last stable offset, as the leader reports it. The report can be unreplicated or stale. */
     CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(TopicPartition partition);
 
+    /** Returns the IDs of the producers that have written to {@code partition}, as far as its leader remembers them. */
+    CompletableFuture<Set<Long>> listProducerIds(TopicPartition partition);
+
     /** Returns each session of this application that has a transactional ID. Fails unless every coordinator answers. */
     CompletableFuture<List<UUID>> listSessionIds();
 

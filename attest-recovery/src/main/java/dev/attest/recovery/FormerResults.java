@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.execution.ReplayDigest.ResultHash;
+import dev.attest.log.OffsetRange;
 import dev.attest.store.InputProgress;
 import java.util.Iterator;
 import java.util.Objects;
@@ -25,6 +26,7 @@ record FormerResults(long endOffset, String fingerprint, long endTimeMs) {
 
     private static final String TIME_ATTRIBUTE = "former-results-time";
     private static final String ATTRIBUTE = "former-results";
+    private static final String SKIPPED_ATTRIBUTE_PREFIX = "former-results-range:";
     private static final String FORMAT_VERSION = "1";
 
     static FormerResults fromProgress(InputProgress progress) {
@@ -45,6 +47,30 @@ record FormerResults(long endOffset, String fingerprint, long endTimeMs) {
             attributes.put(TIME_ATTRIBUTE, Long.toString(endTimeMs));
         }
         return progress.withAttributes(attributes);
+    }
+
+    /** Returns {@code progress} with {@code range} as the last offsets of the input {@code name} whose results are former ones. */
+    static InputProgress recordSkippedRange(InputProgress progress, String name, OffsetRange range) {
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        attributes.put(SKIPPED_ATTRIBUTE_PREFIX + name, range.start() + ";" + range.end());
+        return progress.withAttributes(attributes);
+    }
+
+    /** Returns the start of the recorded skipped range with which the handover of {@code name} ends, or else that end. */
+    static long findSkippedStart(InputProgress progress, String name) {
+        long handoverEnd = InputMoves.getHandover(progress, name).endOffset();
+        String range = progress.attributes().get(SKIPPED_ATTRIBUTE_PREFIX + name);
+        return range != null && range.endsWith(";" + handoverEnd)
+                ? Long.parseLong(range.substring(0, range.indexOf(';')))
+                : handoverEnd;
+    }
+
+    /** Returns {@code progress} without the skipped range of {@code name}, whose offsets get other records. */
+    static InputProgress removeSkippedRange(InputProgress progress, String name) {
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        return attributes.remove(SKIPPED_ATTRIBUTE_PREFIX + name) == null
+                ? progress
+                : progress.withAttributes(attributes);
     }
 
     /** If {@code results} lack the last former result, their oldest one shows whether they end before it or start after it. */

@@ -36,6 +36,9 @@ final class InputMoves {
         SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
         positions.put(name, target);
         InputProgress moved = progress.withPositions(positions);
+        if ((FormerPositions.isFormer(position) && !keepsOffsets) || target.offset() < offset) {
+            moved = FormerResults.removeSkippedRange(moved, name);
+        }
         HandoverState handover = getHandover(progress, name);
         if (FormerPositions.isFormer(position) && !keepsOffsets) {
             ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, name);

@@ -1,18 +1,23 @@
 package dev.attest.recovery;
 
+import dev.attest.control.Agreement;
+import dev.attest.control.Definition;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.OffsetRange;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Finds records that another producer has written to a mirrored input before a snapshot's position. No snapshot has processed
- * them. A mirror's producer IDs follow each other, so an ID that recurs after another one shows two writers.
+ * Tells a mirror's records in an input from those of other producers, which no snapshot has processed. A mirror's producer IDs
+ * follow each other, so an ID that recurs after another one shows two writers.
  */
 final class InputWriters {
     private static final class Writer {
@@ -28,15 +33,53 @@ final class InputWriters {
     }
 
     private final DamagedLog log;
+    private final Set<Long> mirrorIds;
+    private final boolean isMirrorFirst;
     private final Map<TopicPartition, Map<Long, Writer>> writersByPartition = new HashMap<>();
 
-    InputWriters(DamagedLog log) {
+    /**
+     * @param mirrorIds producers that are known to be the mirror
+     * @param isMirrorFirst the operator's statement that no other producer's record precedes one of the mirror
+     */
+    InputWriters(DamagedLog log, Set<Long> mirrorIds, boolean isMirrorFirst) {
         this.log = log;
+        this.mirrorIds = mirrorIds;
+        this.isMirrorFirst = isMirrorFirst;
+    }
+
+    /** Returns the producers of the outputs. While the workers wait, only the mirror writes those. Blocks. */
+    static Set<Long> findMirrorIds(DamagedLog log) {
+        Agreement agreement = log.getControl().getAgreement();
+        Map<String, Definition.TopicRole> roles =
+                agreement == null ? Map.of() : agreement.getDefinition().topics();
+        Set<Long> mirrorIds = new HashSet<>();
+        for (String topic : roles.keySet()) {
+            if (roles.get(topic) == Definition.TopicRole.OUTPUT) {
+                IntStream.range(0, log.getPartitionCount(topic))
+                        .mapToObj(index -> log.getSource().getLog().listProducerIds(new TopicPartition(topic, index)))
+                        .toList()
+                        .forEach(ids -> mirrorIds.addAll(log.waitForResult("the producers of " + topic, ids)));
+            }
+        }
+        return mirrorIds;
+    }
+
+    boolean isMirrorFirst() {
+        return isMirrorFirst;
+    }
+
+    /** Returns the producers that are known to be the mirror, if the record before {@code position} is a snapshot's last one. Blocks. */
+    Set<Long> listMirrorIds(TopicPartition input, long position) {
+        Set<Long> ids = new HashSet<>(mirrorIds);
+        if (position > InputProbe.getOffsets(log, input).start()) {
+            ids.add(new ProducerIds(log, input).findProducerId(position - 1));
+        }
+        return ids;
     }
 
     /** The record before {@code position} is the mirror's. The first call for {@code input} reads all of it. Blocks. */
     boolean hasOtherWriterBefore(TopicPartition input, long position) {
-        if (position <= InputProbe.getOffsets(log, input).start()) {
+        if (isMirrorFirst || position <= InputProbe.getOffsets(log, input).start()) {
             return false;
         }
         Map<Long, Writer> writers = writersByPartition.computeIfAbsent(input, this::readWriters);
@@ -50,29 +93,37 @@ final class InputWriters {
                                         || (isMirrorTransactional && !writer.isTransactional))));
     }
 
-    /**
-     * Returns whether the producer of the record before {@code position} has written all earlier ones, and those in {@code ranges}.
-     * Nothing proves that another ID is the mirror's. Blocks.
-     */
-    boolean hasSingleWriter(TopicPartition input, long position, List<OffsetRange> ranges) {
-        boolean hasEarlierRecords = position > InputProbe.getOffsets(log, input).start();
-        long mirrorId = hasEarlierRecords ? new ProducerIds(log, input).findProducerId(position - 1) : -1;
-        if (mirrorId < 0) {
-            return !hasEarlierRecords && ranges.isEmpty();
-        }
-        if (writersByPartition.computeIfAbsent(input, this::readWriters).entrySet().stream()
-                .anyMatch(writer -> writer.getKey() != mirrorId && writer.getValue().firstOffset < position)) {
+    /** Returns whether the mirror is known to have written {@code input} before {@code position} and in {@code ranges}. Blocks. */
+    boolean isWrittenByMirror(TopicPartition input, long position, List<OffsetRange> ranges) {
+        Set<Long> knownIds = listMirrorIds(input, position);
+        // Producers without an ID cannot be told apart.
+        knownIds.removeIf(id -> id < 0);
+        if (!isMirrorFirst
+                && position > InputProbe.getOffsets(log, input).start()
+                && writersByPartition.computeIfAbsent(input, this::readWriters).entrySet().stream()
+                        .anyMatch(writer ->
+                                !knownIds.contains(writer.getKey()) && writer.getValue().firstOffset < position)) {
             return false;
+        }
+        if (ranges.isEmpty()) {
+            return true;
         }
         NavigableMap<Long, Long> endsByStart = new TreeMap<>();
         ranges.forEach(range -> endsByStart.put(range.start(), range.end()));
-        return ranges.isEmpty()
-                || log.streamBatches(input, position)
-                        .filter(batch -> !batch.isMarker() && batch.producerId() != mirrorId)
-                        .noneMatch(batch -> {
-                            Map.Entry<Long, Long> range = endsByStart.floorEntry(batch.lastOffset());
-                            return range != null && range.getValue() > batch.baseOffset();
-                        });
+        boolean hasUnknownWriter = false;
+        Iterator<BatchHeader> batches = log.streamBatches(input, position)
+                .filter(batch -> !batch.isMarker())
+                .iterator();
+        while (batches.hasNext()) {
+            BatchHeader batch = batches.next();
+            Map.Entry<Long, Long> range = endsByStart.floorEntry(batch.lastOffset());
+            if (!knownIds.contains(batch.producerId())) {
+                hasUnknownWriter |= range != null && range.getValue() > batch.baseOffset();
+            } else if (isMirrorFirst) {
+                hasUnknownWriter = false;
+            }
+        }
+        return !hasUnknownWriter;
     }
 
     private Map<Long, Writer> readWriters(TopicPartition input) {

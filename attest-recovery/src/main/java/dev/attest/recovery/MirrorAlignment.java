@@ -135,9 +135,13 @@ final class MirrorAlignment {
         return false;
     }
 
-    /** Returns whether the results end at the offset, and the input does not. */
-    boolean hasInputAfterResults() {
-        return laterResultCount == 0 && nextInput != null;
+    /** Returns whether the results end at the offset. */
+    boolean endsWithResults() {
+        return laterResultCount == 0;
+    }
+
+    boolean hasNextInput() {
+        return nextInput != null;
     }
 
     /** Returns whether the input before the offset ends before the results, so that it cannot show what has followed them. */

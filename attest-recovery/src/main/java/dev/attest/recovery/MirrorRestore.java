@@ -40,6 +40,7 @@ final class MirrorRestore {
     private final boolean isMirrorFirst;
     private final UUID changelogId;
     private final Map<Integer, List<StoredTask>> storedByTask;
+    private @Nullable Set<Long> mirrorIds;
 
     MirrorRestore(DamagedLog log, SnapshotSource source, boolean isSourceStopped, boolean isMirrorFirst) {
         this.isMirrorFirst = isMirrorFirst;
@@ -130,7 +131,7 @@ final class MirrorRestore {
                     "this is a failover from another cluster's snapshots. Stop that cluster's workers and the mirror, and"
                             + " state that with --source-stopped. Otherwise both clusters write results");
         }
-        InputWriters writers = isMirrorFirst ? null : new InputWriters(own);
+        InputWriters writers = new InputWriters(own, findMirrorIds(own), isMirrorFirst);
         return Optional.of(MirroredTask.planTask(
                         own,
                         snapshots.stream()
@@ -141,6 +142,14 @@ final class MirrorRestore {
                 .orElseThrow(() -> new RefusalException(
                         "task " + task + " has no intact snapshot from after the start of its input. Check --from"
                                 + " with 'attest snapshot verify'")));
+    }
+
+    /** The threads that plan the tasks share one lookup. */
+    private synchronized Set<Long> findMirrorIds(DamagedLog own) {
+        if (mirrorIds == null) {
+            mirrorIds = InputWriters.findMirrorIds(own);
+        }
+        return mirrorIds;
     }
 
     /** A task's first commit shows whether it waits. */

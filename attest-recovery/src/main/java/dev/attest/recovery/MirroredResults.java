@@ -7,12 +7,13 @@ import dev.attest.plan.Loss;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class MirroredResults {
     MirroredResults(
             DamagedLog log,
             ResultFormat format,
+            InputWriters writers,
             InputProgress snapshotProgress,
             TopicPartition output,
             OffsetRange outputRange,
@@ -59,8 +61,8 @@ final class MirroredResults {
         importedRange = outputRange;
         var own = inputRanges.entrySet().iterator().next();
         replayEndOffset = own.getValue().start();
-        comparesTimestamps = !hasAppendTimes(outputRange.start(), inputRanges);
-        Set<Long> ownMirrorIds = findMirrorIds(own.getKey(), own.getValue());
+        Set<Long> ownMirrorIds = writers.listMirrorIds(own.getKey(), replayEndOffset);
+        comparesTimestamps = !hasAppendTimes(outputRange.start(), inputRanges, ownMirrorIds);
         // Nothing in a mirror orders the records of several partitions.
         if (inputRanges.size() == 1) {
             extendReplay(own.getKey(), own.getValue().end(), ownMirrorIds);
@@ -72,7 +74,7 @@ final class MirroredResults {
             if (results != null && input.equals(own.getKey())) {
                 pairRecords(input, new OffsetRange(replayEndOffset, range.end()), results, ownMirrorIds);
             } else if (results != null) {
-                pairRecords(input, range, results, findMirrorIds(input, range));
+                pairRecords(input, range, results, writers.listMirrorIds(input, range.start()));
             }
         });
         if (hasUnorderedResult) {
@@ -92,7 +94,8 @@ final class MirroredResults {
     }
 
     /** Returns whether the snapshot's last result has another timestamp than its record, as in an output with {@code LogAppendTime}. */
-    private boolean hasAppendTimes(long outputOffset, Map<TopicPartition, OffsetRange> inputRanges) {
+    private boolean hasAppendTimes(
+            long outputOffset, Map<TopicPartition, OffsetRange> inputRanges, Set<Long> mirrorIds) {
         SummaryReader results = new SummaryReader(log, output, record -> TaskResults.parseResult(format, record));
         RecordSummary last = results.openTail(outputOffset).findRecord(0);
         RecordSummary result = last != null ? last : findFirst(results, outputOffset);
@@ -102,35 +105,34 @@ final class MirroredResults {
                 long offset = entry.getValue().start();
                 RecordSummary input = last != null
                         ? inputs.openTail(offset).findRecord(0)
-                        : findFirst(inputs, findMirrorStart(entry.getKey(), offset));
+                        : findFirst(inputs, findMirrorStart(entry.getKey(), offset, mirrorIds));
                 return input != null && result.isResultOf(input, false) && !result.isResultOf(input, true);
             }
         }
         return false;
     }
 
-    /** Skips the records outside a transaction, which can be another producer's retries with later timestamps. */
-    private long findMirrorStart(TopicPartition input, long offset) {
-        return log.streamBatches(input, offset)
-                .filter(batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL)
-                .mapToLong(batch -> Math.max(offset, batch.baseOffset()))
-                .findFirst()
+    /**
+     * Skips another producer's retries, which have later timestamps. Without a record of {@code mirrorIds}, the first transaction
+     * can be the mirror's, and the plan then prints that doubt.
+     */
+    private long findMirrorStart(TopicPartition input, long offset, Set<Long> mirrorIds) {
+        return findBatch(input, offset, batch -> mirrorIds.contains(batch.producerId()))
+                .or(() -> findBatch(input, offset, batch -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL))
+                .map(batch -> Math.max(offset, batch.baseOffset()))
                 .orElse(offset);
+    }
+
+    private Optional<BatchHeader> findBatch(TopicPartition input, long offset, Predicate<BatchHeader> condition) {
+        return log.streamBatches(input, offset)
+                .filter(batch -> !batch.isMarker() && condition.test(batch))
+                .findFirst();
     }
 
     private static @Nullable RecordSummary findFirst(SummaryReader reader, long offset) {
         return reader.readRecords(offset, Long.MAX_VALUE, 1).stream()
                 .findFirst()
                 .orElse(null);
-    }
-
-    /** The record before {@code range} is the snapshot's last one. */
-    private Set<Long> findMirrorIds(TopicPartition input, OffsetRange range) {
-        Set<Long> mirrorIds = new HashSet<>();
-        if (range.start() > InputProbe.getOffsets(log, input).start()) {
-            mirrorIds.add(new ProducerIds(log, input).findProducerId(range.start() - 1));
-        }
-        return mirrorIds;
     }
 
     /** Advances the replay's end while the mirror's records and the results have the same order. Adds to {@code mirrorIds}. */
@@ -208,7 +210,7 @@ final class MirroredResults {
                         producers.findProducerId(inputs.getOffset()));
             }
         }
-        List<OffsetRange> ranges = results.pairRecords(mirrorIds);
+        List<OffsetRange> ranges = results.pairRecords(mirrorIds, /* isOrdered= */ !hasUnorderedResult);
         if (!ranges.isEmpty()) {
             skippedRanges.put(input, ranges);
         }

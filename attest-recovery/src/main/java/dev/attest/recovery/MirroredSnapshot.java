@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /** One snapshot of another changelog, and what follows it in this cluster's topics. */
 final class MirroredSnapshot {
@@ -30,15 +29,11 @@ final class MirroredSnapshot {
     private final StoredSnapshot snapshot;
     private final Agreement agreement;
     private final int task;
-    private final @Nullable InputWriters writers;
+    private final InputWriters writers;
     private final Map<TopicPartition, Optional<OffsetRange>> laterRanges = new HashMap<>();
 
-    /**
-     * Throws {@link RefusalException} unless the workers run the job of {@code snapshot}.
-     *
-     * @param writers null if only the mirror wrote to the inputs until it stopped
-     */
-    MirroredSnapshot(DamagedLog log, StoredSnapshot snapshot, @Nullable InputWriters writers) {
+    /** Throws {@link RefusalException} unless the workers run the job of {@code snapshot}. */
+    MirroredSnapshot(DamagedLog log, StoredSnapshot snapshot, InputWriters writers) {
         this.writers = writers;
         this.log = log;
         this.snapshot = snapshot;
@@ -145,9 +140,8 @@ final class MirroredSnapshot {
         return ranges;
     }
 
-    /** Returns whether the mirror is known to have written {@code input} before {@code position} and in {@code ranges}. Blocks. */
-    boolean isWrittenByMirror(TopicPartition input, long position, List<OffsetRange> ranges) {
-        return writers == null || writers.hasSingleWriter(input, position, ranges);
+    InputWriters getWriters() {
+        return writers;
     }
 
     private Optional<OffsetRange> searchTail(TopicPartition partition) {
@@ -170,7 +164,6 @@ final class MirroredSnapshot {
         });
         OptionalLong offset = new TailSearch(log, partition, retained, tail).findEndOffset();
         if (offset.isPresent()
-                && writers != null
                 && agreement.getDefinition().isInput(partition.topic())
                 && writers.hasOtherWriterBefore(partition, offset.getAsLong())) {
             log.printLine("Task " + task + ": snapshot " + snapshot.entry().number() + " does not fit, because "

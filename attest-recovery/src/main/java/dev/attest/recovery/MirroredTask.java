@@ -111,12 +111,16 @@ final class MirroredTask {
             }
             ranges.addAll(pairing.skippedRanges().getOrDefault(input, List.of()));
         }
-        if (!selected.isWrittenByMirror(input, position, ranges)) {
+        if (!selected.getWriters().isWrittenByMirror(input, position, ranges)) {
             addLoss(
                     Loss.Kind.MISSING_RESULTS,
                     "nothing proves that each producer ID of the processed records in " + input
-                            + " is the mirror's. Records of another producer among them would get no result."
-                            + " If the producers waited for the mirror to stop, pass --mirror-first");
+                            + " is the mirror's. "
+                            + (selected.getWriters().isMirrorFirst()
+                                    ? "A producer that has sent the first unmirrored records again, with their timestamps, looks the"
+                                            + " same. Its records would get no result besides those of their originals"
+                                    : "Records of another producer among them would get no result."
+                                            + " If the producers waited for the mirror to stop, pass --mirror-first"));
         }
     }
 
@@ -150,6 +154,7 @@ final class MirroredTask {
             var results = new MirroredResults(
                     log,
                     format,
+                    selected.getWriters(),
                     selected.getProgress(),
                     outputs.get(0),
                     Objects.requireNonNull(ranges.get(outputs.get(0))),
@@ -266,9 +271,12 @@ final class MirroredTask {
                         results.digest(),
                         ReplayDigest.EMPTY));
         SortedMap<String, SkippedInput.Ranges> skipped = new TreeMap<>();
-        results.skippedRanges()
-                .forEach((skippedInput, ranges) -> skipped.put(
-                        log.getName(skippedInput), new SkippedInput.Ranges(log.getTopicId(input.topic()), ranges)));
+        for (var entry : results.skippedRanges().entrySet()) {
+            String name = log.getName(entry.getKey());
+            List<OffsetRange> ranges = entry.getValue();
+            skipped.put(name, new SkippedInput.Ranges(log.getTopicId(input.topic()), ranges));
+            progress = FormerResults.recordSkippedRange(progress, name, ranges.get(ranges.size() - 1));
+        }
         RecordSummary lastResult = new SummaryReader(log, output, record -> TaskResults.parseResult(format, record))
                 .openTail(results.importedRange().end())
                 .findRecord(0);

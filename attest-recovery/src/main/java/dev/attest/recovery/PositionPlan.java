@@ -493,7 +493,8 @@ final class PositionPlan {
         }
         if (task.getEndOffset() > 0
                 && !policy.isMatchConfirmed()
-                && SummaryReader.hasRecords(log, task.input(), task.getEndOffset(), handoverEnd)) {
+                && SummaryReader.hasRecords(
+                        log, task.input(), task.getEndOffset(), FormerResults.findSkippedStart(progress, topic))) {
             addLoss(
                     Loss.Kind.MISSING_RESULTS,
                     task.input(),
@@ -785,8 +786,15 @@ final class PositionPlan {
                     policy.hasPositionStatement(),
                     "its state can be ahead of its results, which end at offset " + resultsEnd + ", and " + topic
                             + " lacks that input" + skipRemedy + describeMatchRemedy(offset));
-        } else if (isUncertain && resultsEnd < offset && alignment.hasInputAfterResults()) {
-            if (lacksFormerResults || policy.maySkip()) {
+        } else if (isUncertain && resultsEnd < offset && alignment.endsWithResults()) {
+            if (policy.maySkip() && !alignment.hasNextInput()) {
+                log.addLoss(
+                        Loss.Kind.MISSING_RESULTS,
+                        partition,
+                        /* isAccepted= */ true,
+                        "its state can have input from offset " + resultsEnd + " of the former " + topic
+                                + " on, of which this cluster has neither the records nor the results");
+            } else if (lacksFormerResults || policy.maySkip()) {
                 requireAcceptance(
                         policy.mayRepeat() || (!lacksFormerResults && policy.isMatchConfirmed()),
                         "the record at offset " + target.offset() + " of " + topic

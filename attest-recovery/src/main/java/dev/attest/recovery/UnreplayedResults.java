@@ -38,6 +38,10 @@ final class UnreplayedResults {
     private final Map<Object, List<Result>> resultsByKey = new HashMap<>();
     private final List<RecordSummary> records = new ArrayList<>();
     private final Map<Long, List<Integer>> recordIndexesByProducer = new LinkedHashMap<>();
+
+    /** The pairs of producers that are not known to be the mirror. */
+    private final List<Pair> unprovenPairs = new ArrayList<>();
+
     private int resultCount;
     private OptionalLong suspectOffset = OptionalLong.empty();
 
@@ -63,8 +67,13 @@ final class UnreplayedResults {
         return id != null ? id : comparesTimestamps ? (Object) record.timestampMs() : (Object) record.keyHash();
     }
 
-    /** Returns the offsets of the records that have results. {@code mirrorIds} are producers that are known to be the mirror. */
-    List<OffsetRange> pairRecords(Set<Long> mirrorIds) {
+    /**
+     * Returns the offsets of the records that have results.
+     *
+     * @param mirrorIds producers that are known to be the mirror
+     * @param isOrdered whether the results have the order of the source's input
+     */
+    List<OffsetRange> pairRecords(Set<Long> mirrorIds, boolean isOrdered) {
         Map<Long, Long> matchCounts = new HashMap<>();
         recordIndexesByProducer.forEach((producerId, indexes) -> matchCounts.put(
                 producerId,
@@ -79,6 +88,16 @@ final class UnreplayedResults {
                 .forEachOrdered(
                         entry -> pairProducer(entry.getKey(), entry.getValue(), mirrorIds.contains(entry.getKey()))
                                 .forEach(pair -> hasResult[pair.recordIndex()] = true));
+        // A mirror copies in order, so it has no record after the first one that it lacks.
+        int firstMissingIndex = resultsByKey.values().stream()
+                .flatMap(List::stream)
+                .filter(result -> isOrdered && !result.isPaired && result.summary.id() != null)
+                .mapToInt(result -> result.index)
+                .min()
+                .orElse(resultCount);
+        unprovenPairs.stream()
+                .filter(pair -> pair.result().index > firstMissingIndex)
+                .forEach(pair -> hasResult[pair.recordIndex()] = false);
         List<OffsetRange> ranges = new ArrayList<>();
         for (int index = 0; index < records.size(); index++) {
             long offset = records.get(index).inputOffset();
@@ -115,6 +134,7 @@ final class UnreplayedResults {
             pairs.remove(pairs.size() - 1).result().isPaired = false;
         }
         if (pairs.isEmpty() || pairs.get(pairs.size() - 1).recordIndex() == indexes.get(pairs.size() - 1)) {
+            unprovenPairs.addAll(isMirror ? List.of() : pairs);
             return pairs;
         }
         if (isMirror) {

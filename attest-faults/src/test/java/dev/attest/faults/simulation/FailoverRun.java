@@ -233,6 +233,7 @@ final class FailoverRun {
             mirrorRandomly(maxCount);
             sendPayments(target, scheduler.drawLogUniform(20));
         }
+        target.isMirrorFirst = switchedPartitions.isEmpty() && ledger.getPaymentCount() == sourceCount;
         stopSource();
         for (long round = scheduler.getRandom().nextInt(12); round > 0; round--) {
             scheduler.schedule(scheduler.getRandom().nextLong(15_000), () -> injectFault(target));
@@ -254,7 +255,7 @@ final class FailoverRun {
                 return target.runRestore(/* isSourceStopped= */ true, acceptedHashes, crashPauseCount);
             } catch (AcceptanceRequiredException e) {
                 assertThat(e.getPlan().losses())
-                        .allMatch(loss -> loss.toString().contains("pass --mirror-first"));
+                        .allMatch(loss -> loss.toString().contains("nothing proves that each producer ID"));
                 assertThat(acceptedHashes.add(e.getPlan().computeHash())).isTrue();
             }
         }

@@ -70,6 +70,17 @@ public final class PaymentLedger {
                 false));
     }
 
+    /** Returns the payment with {@code number} again, with the current time. */
+    ProducerRecord<byte[], byte[]> createRetry(int number) {
+        Payment original = payments.get(number);
+        return addPayment(new Payment(
+                original.merchant(),
+                original.id(),
+                original.amountMinor(),
+                clockMs.getAsLong(),
+                original.isMalformed()));
+    }
+
     int getPaymentCount() {
         return payments.size();
     }

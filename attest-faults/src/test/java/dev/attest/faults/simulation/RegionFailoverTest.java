@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.api.Partitioner;
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -89,9 +88,9 @@ class RegionFailoverTest {
                 .isTrue();
     }
 
-    private void failOver() {
+    private void failOver(String... acceptedHashes) {
         run.stopSource();
-        restoreTasks();
+        restoreTasks(acceptedHashes);
         run.bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
         run.checkTarget();
     }
@@ -167,38 +166,67 @@ class RegionFailoverTest {
         expectPlan(Loss.Kind.MISSING_RESULTS);
     }
 
-    @Test
-    void otherProducerWhoseFirstRecordHasAMirroredResultIsAPrintedLoss() {
-        resendPaymentWhoseResultAloneIsMirrored();
+    /** The resend has the position of the next mirrored record, so it looks like a mirror with a new producer ID. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void resendOfTheFirstUnmirroredPaymentIsAPrintedLoss(boolean isMirrorFirst, boolean isTransactional) {
+        resendPaymentWhoseResultAloneIsMirrored(1_500, isTransactional);
+        run.target.isMirrorFirst = isMirrorFirst;
         expectPlan(Loss.Kind.MISSING_RESULTS);
     }
 
-    @Test
-    @KnownBug("results after the resend")
-    void resendAfterTheMirrorHasStoppedGetsItsOwnResult() {
-        resendPaymentWhoseResultAloneIsMirrored();
-        run.target.isMirrorFirst = true;
-        run.stopSource();
-        int mirroredCount = run.target.readRecords(Region.OUTPUT, 0).size();
-
-        restoreTasks();
-        run.runFor(10_000);
-
-        assertThat(run.target.readRecords(Region.OUTPUT, 0).size())
-                .as("results after the resend")
-                .isEqualTo(mirroredCount + 1);
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void resendAfterTheMirrorHasStoppedGetsItsOwnResult(boolean isMirrorFirst, boolean isTransactional) {
+        resendPaymentWhoseResultAloneIsMirrored(1_550, isTransactional);
+        run.target.isMirrorFirst = isMirrorFirst;
+        failOver();
     }
 
-    private void resendPaymentWhoseResultAloneIsMirrored() {
+    private void resendPaymentWhoseResultAloneIsMirrored(int minIndex, boolean isTransactional) {
         mirrorUpToSnapshot();
         processWithoutSnapshot(100);
         run.mirrorTopic(Region.OUTPUT, 100);
-        int number = PaymentLedger.listNumbers(run.source.readRecords(Region.INPUT, 0)).stream()
-                .skip(1_550)
+        ProducerRecord<byte[], byte[]> resend = run.ledger.createCoincidentPayment(findValidPayment(minIndex));
+        if (isTransactional) {
+            appendTransaction(resend);
+        } else {
+            run.target.getCluster().append(resend);
+        }
+    }
+
+    private int findValidPayment(int minIndex) {
+        return PaymentLedger.listNumbers(run.source.readRecords(Region.INPUT, 0)).stream()
+                .skip(minIndex)
                 .filter(candidate -> !run.ledger.isMalformed(candidate))
                 .findFirst()
                 .orElseThrow();
-        run.target.getCluster().append(run.ledger.createCoincidentPayment(number));
+    }
+
+    private void appendTransaction(ProducerRecord<byte[], byte[]> payment) {
+        var transaction = run.target.getCluster().beginTransaction();
+        transaction.append(payment);
+        transaction.commit();
+        run.runFor(500);
+    }
+
+    /** The snapshot precedes all records, so only the first result and its record show whether results keep their timestamps. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40})
+    void transactionalRetryIsNotTakenForAnOutputWithAppendTimes(int mirroredInputCount) {
+        startRegions(1);
+        processWithoutSnapshot(100);
+        run.mirror.replaceProducer(List.of(INPUT, OUTPUT));
+        run.mirrorTopic(Region.OUTPUT, 100);
+        appendTransaction(run.ledger.createRetry(findValidPayment(0)));
+        run.mirrorTopic(Region.INPUT, mirroredInputCount);
+        if (mirroredInputCount > 0) {
+            failOver();
+        } else {
+            // Nothing tells the retry from the record of a mirror whose other task copies the output.
+            run.target.isMirrorFirst = true;
+            expectPlan(Loss.Kind.INCOMPLETE_STATE, Loss.Kind.MISSING_RESULTS);
+        }
     }
 
     private void restoreWithoutResultFormat(String... acceptedHashes) {
@@ -305,18 +333,35 @@ class RegionFailoverTest {
         failOver();
     }
 
-    @Test
-    void replayContinuesAfterTheMirrorHasGotANewProducerId() {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void replayContinuesAfterTheMirrorHasGotANewProducerId(boolean isMirrorFirst, boolean writesOutput) {
         mirrorUpToSnapshot();
         processWithoutSnapshot(100);
         run.mirrorTopic(Region.INPUT, 20);
+        run.mirror.replaceProducer(writesOutput ? List.of(INPUT, OUTPUT) : List.of(INPUT));
+        run.mirrorAll();
+        run.target.isMirrorFirst = isMirrorFirst;
+        if (writesOutput) {
+            failOver();
+        } else {
+            failOver(expectPlan(Loss.Kind.MISSING_RESULTS).computeHash());
+        }
+        assertThat(printedLines)
+                .anyMatch(line -> line.endsWith("a replay of 100 records, and 0 further mirrored results"));
+    }
+
+    @Test
+    void laterRecordOfTheMirrorProvesItsEarlierProducerIdsUnderMirrorFirst() {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(100);
         run.mirror.replaceProducer(INPUT);
+        run.mirrorTopic(Region.INPUT, 50);
+        run.mirror.replaceProducer(List.of(INPUT, OUTPUT));
         run.mirrorAll();
         expectPlan(Loss.Kind.MISSING_RESULTS);
         run.target.isMirrorFirst = true;
         failOver();
-        assertThat(printedLines)
-                .anyMatch(line -> line.endsWith("a replay of 100 records, and 0 further mirrored results"));
     }
 
     @Test
@@ -412,7 +457,6 @@ class RegionFailoverTest {
     }
 
     @Test
-    @KnownBug("missing results")
     void taskWhoseLastRecordWasSkippedIsRestoredInPlaceWithoutALoss() {
         restoreSecondRegionInPlace(/* hasOwnSnapshot= */ true, /* laterCount= */ 20, /* finalCount= */ 0);
     }
@@ -435,7 +479,13 @@ class RegionFailoverTest {
             takeSnapshot();
             processWithoutSnapshot(finalCount);
         }
-        run.target.getCluster().createTopic(run.target.environment.getTopics().getChangelog(), 1, 1 << 20);
+        restoreTargetInPlace();
+    }
+
+    private void restoreTargetInPlace() {
+        run.target
+                .getCluster()
+                .createTopic(run.target.environment.getTopics().getChangelog(), run.target.getTaskCount(), 1 << 20);
         run.target.stopWorkers();
         loseDisks(run.target);
         run.target.createProcess().runCommand(Set.of(), recovery -> recovery.pinTopics());
@@ -445,7 +495,23 @@ class RegionFailoverTest {
     }
 
     @Test
+    void grownInputIsRestoredInPlaceAfterAFailoverWithoutALoss() {
+        mirrorGrownInput();
+        run.stopSource();
+        run.source = run.target;
+        restoreTasks();
+        run.bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
+        takeSnapshot();
+        restoreTargetInPlace();
+    }
+
+    @Test
     void grownInputFailsOver() {
+        mirrorGrownInput();
+        failOver();
+    }
+
+    private void mirrorGrownInput() {
         run = new FailoverRun(/* seed= */ 7, 2, 2);
         run.sendPayments(run.source, 200);
         IntStream.range(0, 2).forEach(index -> run.source.getCluster().addPartition(Region.INPUT));
@@ -455,7 +521,6 @@ class RegionFailoverTest {
         run.startTarget();
         run.mirrorAll();
         interleaveProducers();
-        failOver();
     }
 
     @ParameterizedTest
@@ -571,7 +636,7 @@ class RegionFailoverTest {
         run.mirrorTopic(Region.INPUT, 50);
         run.mirror.rewindTo(INPUT, offset + 20);
         if (hasNewProducer) {
-            run.mirror.replaceProducer(INPUT);
+            run.mirror.replaceProducer(List.of(INPUT, OUTPUT));
         }
         run.mirrorAll();
         run.target.isMirrorFirst = hasNewProducer;

@@ -195,6 +195,30 @@ class ResultAlignmentTest extends RecoveryTestBase {
                 .hasMessageContaining("can be ahead of its results");
     }
 
+    /** The state has payments of which the mirror has neither the record nor the result. */
+    @Test
+    void stateAheadOfAMirrorWhoseInputAndOutputEndTogetherIsRewound() {
+        mirrorAndReseed(machine.getDisk(), 100, 80, 80);
+        payments.keySet()
+                .retainAll(readTopic(input).stream()
+                        .map(ResultAlignmentTest::getIndex)
+                        .toList());
+
+        runAction(moveInput(readTopic(input).size()));
+        runAction(RecoveryTestBase::setCopiesAside);
+        runAction(RecoveryTestBase::resumeTask);
+
+        runAndCheckResults();
+    }
+
+    @Test
+    void stateAheadOfAMirrorWhoseInputAndOutputEndTogetherNeedsAcceptanceWithoutAnEarlierState() {
+        mirrorAndReseed(machine.getDisk(), 0, 80, 80);
+
+        assertThatThrownBy(() -> runAction(moveInput(readTopic(input).size())))
+                .hasMessageContaining("its state is ahead of its results");
+    }
+
     @Test
     void trailingOutputWithoutAnEarlierStateNeedsAcceptance() {
         mirrorAndReseed(machine.getDisk(), 0, 80, 100);
@@ -354,7 +378,10 @@ class ResultAlignmentTest extends RecoveryTestBase {
         runAction(log -> MoveInput.movePositions(
                 log, PARTITIONS, Map.of(getImportTopic(), 3L), false, new ResultPolicy(false, false, true)));
         runAction(RecoveryTestBase::setCopiesAside);
-        runAction(moveInput(readTopic(OUTPUT).size()));
+        // The state has passed a transaction marker, which the mirror cannot tell from a payment that it lacks.
+        long inputEnd = readTopic(input).size();
+        assertThatThrownBy(() -> runAction(moveInput(inputEnd))).hasMessageContaining("only transaction markers");
+        runAction(log -> MoveInput.movePositions(log, PARTITIONS, Map.of(input, inputEnd), false, MATCH));
         runAction(RecoveryTestBase::resumeTask);
         runAndCheckResults();
     }

@@ -45,6 +45,12 @@ final class SimulatedMirror {
         producerIds.remove(partition);
     }
 
+    /** Gives {@code partitions} one new producer ID, as a task of the mirror that copies them all has. */
+    void replaceProducer(List<TopicPartition> partitions) {
+        long producerId = nextProducerId++;
+        partitions.forEach(partition -> producerIds.put(partition, producerId));
+    }
+
     /** Copies the records from {@code offset} on again, as a mirror without exactly-once delivery does after a crash. */
     void rewindTo(TopicPartition partition, long offset) {
         offsets.put(partition, offset);

@@ -534,6 +534,12 @@ public final class KafkaLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Set<Long>> listProducerIds(TopicPartition partition) {
+        return Futures.translateFailure(
+                "list the producers of " + partition, () -> MarkerWriter.listProducerIds(requests, partition));
+    }
+
+    @Override
     public CompletableFuture<List<UUID>> listSessionIds() {
         return Futures.translateFailure(
                 "list the transactional IDs",

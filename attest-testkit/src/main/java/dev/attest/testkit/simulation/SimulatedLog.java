@@ -386,6 +386,14 @@ public final class SimulatedLog implements Log {
     }
 
     @Override
+    public CompletableFuture<Set<Long>> listProducerIds(TopicPartition partition) {
+        return connection.call(
+                new Route(Route.Kind.ADMIN, partition),
+                DELIVERY_TIMEOUT_MS,
+                createLeaderHandler(partition, SimulatedPartition::listProducerIds));
+    }
+
+    @Override
     public CompletableFuture<List<UUID>> listSessionIds() {
         return connection.call(
                 new Route(Route.Kind.ADMIN, "transactions"),

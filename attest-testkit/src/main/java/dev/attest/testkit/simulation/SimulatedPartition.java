@@ -123,6 +123,10 @@ public final class SimulatedPartition {
                 .toList();
     }
 
+    Set<Long> listProducerIds() {
+        return Set.copyOf(producerStates.keySet());
+    }
+
     Optional<OpenProducer> findOldestOpenProducer() {
         return listOpenTransactions().stream().findFirst().map(id -> new OpenProducer(id, openProducerIds.firstKey()));
     }

@@ -9,8 +9,10 @@ import dev.attest.log.kafka.protocol.Route;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
@@ -30,6 +32,17 @@ public final class MarkerWriter {
                         .min(Comparator.comparingLong(OpenTransaction::startOffset))
                         .map(open -> new OpenProducer(
                                 new TransactionId(open.producerId(), open.producerEpoch()), open.startOffset())));
+    }
+
+    /** See {@link dev.attest.log.Log#listProducerIds}. */
+    public static CompletableFuture<Set<Long>> listProducerIds(RequestLoop loop, TopicPartition partition) {
+        return loop.call(
+                        new Route.Leader(partition),
+                        MarkerRepair.POLICY,
+                        OpenTransactionLookup.ALL_PRODUCERS,
+                        partition)
+                .thenApply(producers ->
+                        producers.stream().map(OpenTransaction::producerId).collect(Collectors.toSet()));
     }
 
     /** See {@link dev.attest.log.Log#writeCommitMarker}. */
