@@ -151,3 +151,30 @@ An independent model reviewer read the changes to the oracle, invariants, simula
 
 - `ExpiredTombstoneTest.firstLoadCausesNoHalt` loaded a store with two inputs under a retention of zero. It passed only if one fetch returned all records; otherwise it met the known halt of a shared store's long first load. It is now two tests that hold for any fetch sizes.
 - `ResultAlignmentTest.mirrorWhoseInputLacksPaymentsWithResultsNeedsAStateThatHasThem` expected a refusal that occurs only if a transaction marker ends the input. It now expects the refusal in that case, and an exact recovery without an acceptance in the other.
+
+## From 47ff0e59 (0.3.0) to bc0dfcc3
+
+An independent model reviewer listed the test methods of both commits (1,617 and 2,111 names), and traced each that is gone to its
+commit and successor. It also read the differences of the simulation's driver, operator, history and invariants, of the harness's
+checker, and of the fault tests that lost the most lines. Of the renamed tests of stages it compared a sample.
+
+**Lost, and restored.** 223fac40 deleted `UnlabeledRunsTest` with the writers of level 1, but stored runs of version 1 still open,
+and no other test had enough entries for the background scan. `StoredDataUpgradeIT#largeCopyOfVersion1RunsAfterTheBackgroundScanOfItsRuns`
+lets 0.1.0 write them. It fails without the end condition in `Follower.pollAudit` that the old test covered.
+
+| Removed | Verdict |
+| --- | --- |
+| `LogDamage`, `RunbookTest`, `RunbookEndsTheHalt` | Replaced. `checkpointsMakeTheDamageRecoverable` runs each kind and the pairs with three seeds, and permits one recovery, as before; one more only for a task whose results "can have been lost". The oracle judges results where the old run required a halt |
+| `Operator`'s steps for each kind | Stricter: it no longer knows the damage. It accepts every plan, and the oracle excuses only printed losses |
+| `History`'s checks of the parent and of the result count | Unchanged on an intact log. After damage, `ResultOracle` and the final rebuild decide |
+| 12 cases of `RestoreExactnessIT`, `RestoreHistoryIT` and `RestoreReplayIT` | `RestoreSimulationTest` has each with the same assertions. They no longer meet a real broker or the option parser; the other cases of those classes do |
+| `RollingUpgradeIT` from 0.1.0 and 0.2.0, and 25 or so cases of levels 1 and 2 | The feature is gone. The same steps run from 0.3.0, and `StoredDataUpgradeIT` opens both older releases' data under load |
+| `Level1RecoveryTest` | Its cases are `Level1ReseedTest` and `LevelRestorationTest` |
+| `RetainedInputTest` | `UnknownInputIdTest` has both cases, from a fixture |
+| `SkippedMarkerIT`'s lost batch, `TornTransactionTest`'s abort marker | Expected failures. `LostOutputIT` and the renamed case require a halt, and then exact results |
+| `TornTransactionTest`'s delayed markers and older releases, four expected failures | Such brokers and releases are refused (`UnsafeClusterIT`, `FeatureLevelTest`) |
+| `TornTransactionTest#deletedMarkerHaltsNothing` | Looser by design: a deleted marker of an unaudited transaction now halts. `secondMarkerThatOutlivesTheFirstHaltsNothing` keeps the case with evidence |
+| Expected failures of `HeapDamageTest`, `DelayedTaskTest` and `MissingEvidenceTest` | They became assumptions. The first two have no test now |
+| `TableFeedsStageTest#factoryOfTheSourceCanRequireARow`, and two cases of `StageSourceDepthTest` | The behavior changed. The changelog names the first; the successors of the others assert exact results |
+| `OverloadDetectorTest` | The class is gone |
+| `PartitionChecker` | `TaskChecker` has all its tests. For a task with several partitions of one input it takes their order from the results, so `attest check` does not check that merge |

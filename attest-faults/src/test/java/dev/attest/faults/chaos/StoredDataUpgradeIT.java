@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.faults.process.PaymentsJob;
 import dev.attest.faults.process.PreviousRelease;
+import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.Installation;
+import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.harness.load.Workload;
+import dev.attest.task.Verdict;
 import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -49,6 +55,24 @@ class StoredDataUpgradeIT extends UpgradeTestBase {
                     resumeOlderWorker(job);
                     job.requireNoWipe();
                 });
+    }
+
+    /** A set with more than 65,536 entries in runs of format version 1 is scanned in the background. */
+    @Test
+    void largeCopyOfVersion1RunsAfterTheBackgroundScanOfItsRuns() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 1, BrokerOptions.createForTests());
+                PaymentsJob job =
+                        new PaymentsJob(cluster, directory, "scan", 1, Duration.ofDays(7), Workload.DEFAULT)) {
+            workers.add(job.startWorker(linkLauncher(0, PreviousRelease.VERSION_0_1_0.buildLauncher())));
+            job.sendEvents(150_000);
+            job.checkResults();
+
+            replaceWorker(0, Installation.getLauncher());
+
+            assertThat(job.waitForVerdicts()).containsExactly(Verdict.Kind.REUSE);
+            job.resendAndCheck();
+            job.requireNoWipe();
+        }
     }
 
     private void startUpgradedWorkers(PaymentsJob job, int firstIndex) throws IOException {

@@ -128,7 +128,7 @@ abstract class UpgradeTestBase {
         System.out.println(job.checkResults());
     }
 
-    private Path linkLauncher(int index, Path launcher) throws IOException {
+    Path linkLauncher(int index, Path launcher) throws IOException {
         Path link = directory.resolve("attest-" + index);
         Files.deleteIfExists(link);
         return Files.createSymbolicLink(link, launcher);
