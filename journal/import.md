@@ -150,5 +150,12 @@ thousands of small objects. IDs are now applied in groups of 512 and then releas
 | Worker CPU per row, µs | 5.4, 4.9 | 5.2, 4.2 |
 | Duration, s | 26.2, 21.8 | 22.0, 18.6 |
 
-On a [quiet machine](../docs/migration.md#import-speed), 60 M rows then took 43.7, 28.9 and 34.0 s. **The median of 1.76 M rows/s misses
+On a quiet machine, 60 M rows then took 43.7, 28.9 and 34.0 s. **The median of 1.76 M rows/s misses
 the target of 2 M.** For about the first half of each import, half of the cores or more were idle. The cause of that was not found.
+
+### The method of the quiet runs
+
+`attest-bench/scripts/measure-import 60` imports 60 million UUIDs of 9 million skewed merchants from eight CSV files into
+2,048 partitions, and checks that 20,000 of them are then duplicates. One broker without fsync, four new workers with four
+threads each, and the command shared 32 AMD EPYC cores. From the command's start to the last commit, three runs on a build of 0.2.0 gave
+1.4, 1.8 and 2.1 million rows/s.

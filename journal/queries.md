@@ -42,7 +42,14 @@ The p99 wait of results was 151 to 206 ms with queries, and 140 to 221 ms withou
 
 ## A quiet machine
 
-[The manual](../docs/queries.md#latency) has the figures. **The p99 of 12 to 17 ms misses the target of 10 ms.** Three runs with half as many queries ended at 14 to 16 ms, so the longer warm-up did not help. The tail was not traced. At a load of about 75, the p99 was 33 to 196 ms in the seven periods after the first, and the results' p50 was higher with queries in six of them.
+`attest-bench/scripts/measure-queries 4 9` sends 200 queries/s to random workers, in four periods of 9 s with equal pauses. Three brokers and three workers with 39 tasks process 7,500 events/s on an otherwise idle machine with 32 AMD EPYC cores. These are the ranges of three runs on a build of 0.2.0, each with new processes:
+
+| Period | Query p50, ms | Query p99, ms | Results' p99, ms | The same in the next pause |
+| --- | --- | --- | --- | --- |
+| First | 7.9 to 9.6 | 394 to 627 | 304 to 463 | 135 to 140 |
+| Fourth | 4.7 to 5.4 | 12 to 17 | 126 to 129 | 123 to 125 |
+
+**The p99 of 12 to 17 ms misses the target of 10 ms.** Three runs with half as many queries ended at 14 to 16 ms, so the longer warm-up did not help. The tail was not traced. At a load of about 75, the p99 was 33 to 196 ms in the seven periods after the first, and the results' p50 was higher with queries in six of them.
 
 With [confirmed leaders](deposed-leaders.md), a query sends eight requests to brokers, and each of its two lookups took three round trips. The followers are now asked in parallel with the offset, which leaves two. Confirmations also had a request each, one at a time per connection, so a worker's first query sent thousands for 2,048 tasks. Those within 128 partitions now share one. Neither change was timed against the old code.
 

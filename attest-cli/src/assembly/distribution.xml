@@ -34,6 +34,8 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>attest-*/README.md</include>
+        <include>attest-runtime/design/**</include>
         <include>packaging/Dockerfile</include>
         <include>packaging/helm/**</include>
       </includes>

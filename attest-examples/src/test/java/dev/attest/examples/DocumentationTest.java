@@ -16,7 +16,14 @@ class DocumentationTest {
     private static final Pattern SNIPPET = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
 
     @ParameterizedTest
-    @ValueSource(strings = {"tutorial.md", "concepts.md", "dsl.md", "migration.md"})
+    @ValueSource(
+            strings = {
+                "docs/tutorial.md",
+                "docs/concepts.md",
+                "docs/dsl.md",
+                "docs/migration.md",
+                "attest-api/README.md"
+            })
     void snippetsAreExcerptsOfTheExamples(String page) throws IOException {
         StringBuilder source = new StringBuilder();
         try (Stream<Path> files = Files.walk(Path.of("src"))) {
@@ -24,7 +31,7 @@ class DocumentationTest {
                 source.append(removeWhitespace(Files.readString(file)));
             }
         }
-        List<String> snippets = SNIPPET.matcher(Files.readString(Path.of("../docs", page)))
+        List<String> snippets = SNIPPET.matcher(Files.readString(Path.of("..", page)))
                 .results()
                 .map(match -> match.group(1))
                 .toList();

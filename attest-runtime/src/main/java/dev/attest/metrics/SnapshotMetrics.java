@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The metrics of {@code docs/snapshots.md}. A task has gauges while this worker runs it with a snapshot store. */
+/** The metrics of snapshots. A task has gauges while this worker runs it with a snapshot store. */
 final class SnapshotMetrics {
     private final class TaskGauges {
         private final List<Meter> meters;

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes one worker's metrics, which {@code docs/operations.md} lists.
+ * Publishes one worker's metrics, which {@code docs/operations.md} and {@code design/metrics.md} list.
  *
  * <pre>{@code
  * WorkerMetrics metrics = new WorkerMetrics(registry);

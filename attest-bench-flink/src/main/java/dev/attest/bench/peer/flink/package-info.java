@@ -1,4 +1,4 @@
-/** The payments job on Apache Flink, tuned. docs/peers.md gives the reason for each setting. */
+/** The payments job on Apache Flink, tuned. attest-bench/README.md gives the reason for each setting. */
 @NullMarked
 package dev.attest.bench.peer.flink;
 
