@@ -1,5 +1,8 @@
 package dev.attest.faults.simulation.workload;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.attest.program.LogicalTime;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -14,6 +17,7 @@ final class InputTimestamps {
 
     private final Map<RecordId, Long> sequences = new HashMap<>();
     private final Map<Long, Long> firstSequencesByTimestampMs = new HashMap<>();
+    private final Set<Long> promisedHandlerTimesMs = new HashSet<>();
     private long maxTimestampMs;
     private long sequence;
 
@@ -26,6 +30,18 @@ final class InputTimestamps {
     /** After damage, a record has run at the time of a handler. */
     void addHandlerTime(long timeMs) {
         firstSequencesByTimestampMs.putIfAbsent(timeMs, Long.MAX_VALUE);
+    }
+
+    /** Adds the promise of a commit, which can be the due time of a handler that has not run yet. */
+    void addPromise(LogicalTime promise) {
+        if (promise.round() < 0 && promise.ms() <= maxTimestampMs) {
+            promisedHandlerTimesMs.add(promise.ms());
+        }
+    }
+
+    /** Returns whether a stage's call sees {@code timeMs} for a record that its sender has raised to such a promise. */
+    boolean precedesPromisedHandler(long timeMs) {
+        return promisedHandlerTimesMs.contains(timeMs + 1);
     }
 
     long getMaxTimestampMs() {

@@ -2,6 +2,7 @@ package dev.attest.faults.simulation.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.attest.program.EventTimeState;
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.faults.eventtime.CallTime;
@@ -83,6 +84,10 @@ final class OrdersModel implements TaskModel {
     @Override
     public void prepareCommit(InputProgress progress) {
         time.beginCommit(progress);
+        EventTimeState state = EventTimeState.findInProgress(progress);
+        if (state != null) {
+            state.stages().values().forEach(stage -> timestamps.addPromise(stage.promise()));
+        }
     }
 
     @Override
@@ -229,8 +234,9 @@ final class OrdersModel implements TaskModel {
         salesTimeMs = Math.max(salesTimeMs, Math.max(timeMs, Long.parseLong(fields[3])));
         TaskModel.checkEqual(
                 true,
-                timestamps.containsTimestamp(timeMs),
-                () -> "whether a record has the stream time of sale " + result);
+                timestamps.containsTimestamp(timeMs)
+                        || (isLogDamaged.getAsBoolean() && timestamps.precedesPromisedHandler(timeMs)),
+                () -> "whether a record has the stream time " + timeMs + " of sale " + result);
         TaskModel.checkEqual(salesTimeMs, timeMs, () -> "the stream time of sale " + result);
         TaskModel.checkEqual(
                 revenue.merge(fields[0], Long.parseLong(fields[2]), Long::sum),
