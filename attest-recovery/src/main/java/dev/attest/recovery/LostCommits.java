@@ -17,6 +17,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.Definition;
 import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
 import dev.attest.control.OutputOffsets;
 import dev.attest.control.PatternResultFormat;
 import dev.attest.control.PublishedCommit;
@@ -32,9 +33,11 @@ import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -45,8 +48,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inOutput describes a result of such a commit
  * @param inGroup describes such a commit in the consumer group
+ * @param isConclusive whether a null {@code inOutput} proves that the outputs have no such result. The search of a shared
+ *     output proves nothing, because it needs the other tasks' changelogs, which their owners truncate
  */
-record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
+record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean isConclusive) {
     static LostCommits findEvidence(DamagedLog log, int partition) {
         return findEvidence(
                 log.getSource(),
@@ -99,6 +104,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                 description));
         reader.waitWhileAdvancing(scheduling, () -> reader.poll(scope));
 
+        Set<String> searchedTopics = new HashSet<>();
         for (var topic : description.topics().entrySet()) {
             TopicPartition name = new TopicPartition(topic.getKey(), partition);
             UUID id = topic.getValue().id();
@@ -106,6 +112,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
             if (check.getBaseline().outputs().findOffset(id) != null && !control.isOutputShared(id)) {
                 long endOffset = scheduling.waitForResult("the end of " + name, log.getHighWatermark(name));
                 check.startSearch(scope.join(), new LostCommitCheck.OutputEnd(name.topic(), id, endOffset), isFenced);
+                searchedTopics.add(name.topic());
             }
         }
         check.startSharedSearch(scope.join(), listSharedTopics(source, control, description));
@@ -117,7 +124,8 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
         LostCommits evidence = new LostCommits(
                 getMessage(
                         check.findOutputEvidence() != null ? check.findOutputEvidence() : check.findIndirectEvidence()),
-                getMessage(check.findGroupEvidence(groupOffsets, changelogId)));
+                getMessage(check.findGroupEvidence(groupOffsets, changelogId)),
+                scope.join().isAudited() || coversAllOutputs(control, searchedTopics));
         // A running owner can have committed meanwhile.
         return evidence.describeLoss() == null
                         || Objects.equals(
@@ -125,7 +133,16 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                                 source.findLastCommitPoint(
                                         partition, source.getOffsets(partition).end()))
                 ? evidence
-                : new LostCommits(null, null);
+                : new LostCommits(null, null, /* isConclusive= */ true);
+    }
+
+    /** Below feature level 4, a search does not report the offsets that Kafka has deleted. */
+    private static boolean coversAllOutputs(ControlView control, Set<String> topics) {
+        Agreement agreement = control.getAgreement();
+        return agreement != null
+                && control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
+                && agreement.getDefinition().topics().keySet().stream()
+                        .allMatch(topic -> agreement.getDefinition().isOnlyInput(topic) || topics.contains(topic));
     }
 
     private static NamedResultSearch.Inputs createInputs(
@@ -196,7 +213,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                         > (last == null ? 0 : 1);
     }
 
-    private static boolean hasLaterElection(DamagedLog log, int task) {
+    static boolean hasLaterElection(DamagedLog log, int task) {
         CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
         long commitOffset = last == null ? 0 : last.offset();
         TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
@@ -209,16 +226,27 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
                 .anyMatch(election -> last == null || election > commitOffset);
     }
 
-    /** Like {@link #hasEvidence}, but also true if an output can have lost the evidence together with results. */
+    /**
+     * Returns false only if no result can follow the task's last commit: the changelog has had no later election, or intact
+     * outputs prove it. Only then may a plan bound a loss by that commit.
+     */
     static boolean mayHaveLostCommits(DamagedLog log, int partition) {
-        return hasEvidence(log, partition)
+        if (log.hasNote(partition, HaltNote.DIVERGED)) {
+            return true;
+        }
+        LostCommits evidence = findEvidence(log, partition);
+        return evidence.describeLoss() != null
                 || (hasLaterElection(log, partition)
-                        && (log.findCause(partition) instanceof HaltCause.LostResults
+                        && (!evidence.isConclusive()
+                                || log.findCause(partition) instanceof HaltCause.LostResults
                                 || !log.findLostResults(partition).isEmpty()));
     }
 
-    static boolean hasEvidence(DamagedLog log, int partition) {
-        return findEvidence(log, partition).describeLoss() != null;
+    /** Precedes an operator's commit or repair, which supersedes the evidence for {@link #mayHaveLostCommits}. */
+    static void preserveEvidence(DamagedLog log, int partition) {
+        if (mayHaveLostCommits(log, partition)) {
+            log.updateNotes(partition, Set.of(HaltNote.DIVERGED), Set.of());
+        }
     }
 
     /** Returns whether the changelog has lost records after {@code tear}, which can include its repair. */
@@ -230,7 +258,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup) {
     }
 
     /** Returns whether the changelog lacks the record of the task's {@link WriteReceipt}, whose results can have committed. */
-    static boolean hasLostReceipt(DamagedLog log, int partition) {
+    private static boolean hasLostReceipt(DamagedLog log, int partition) {
         return findReceiptOrigin(log, partition, /* barrierOffset= */ 0) == null;
     }
 

@@ -10,6 +10,7 @@ import dev.attest.plan.Loss;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.commit.MetadataCommits;
@@ -285,6 +286,10 @@ public final class MoveInput {
                     removeUnboundDecision(log, partition, last.progress(), progress);
                     try (OperatorSession session = new OperatorSession(log, partition)) {
                         session.requireLastCommit(last);
+                        // Without checkpoints, an audit starts at the last commit.
+                        if (!log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+                            ResultRewrite.preserveFindings(log, partition);
+                        }
                         session.commit(List.of(MetadataCommits.createProgressCommit(
                                 session.createChain(last), session.addTimeline(progress, last))));
                     }

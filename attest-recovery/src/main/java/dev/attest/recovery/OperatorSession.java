@@ -13,7 +13,6 @@ import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Placement;
 import dev.attest.control.ControlView;
-import dev.attest.control.HaltNote;
 import dev.attest.control.Logged;
 import dev.attest.control.Roster;
 import dev.attest.control.TaskControl;
@@ -48,7 +47,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -134,11 +132,18 @@ final class OperatorSession implements AutoCloseable {
             } catch (LogDamageException e) {
                 throw new RefusalException(String.valueOf(e.getMessage()));
             }
-            if (LostCommits.mayHaveLostRepair(log, partition, tear)) {
+        }
+        if (LostCommits.mayHaveLostRepair(log, partition, tear)) {
+            if (!acceptsLoss) {
                 throw new RefusalException("task " + partition + ": " + tear.description() + ", and " + changelog
                         + " has lost later records, which can include its repair. 'attest recover complete-transaction'"
                         + " commits its aborted results, which can repeat them");
             }
+            tear = LostRepair.removeRepairedOutputs(log, tear);
+        }
+        // Without an election, the tear itself explains a later commit in the consumer group.
+        if (LostCommits.hasLaterElection(log, partition)) {
+            LostCommits.preserveEvidence(log, partition);
         }
         // A receipt whose record is lost is not replaced, because it is the evidence of that loss.
         WriteReceipt.Origin origin =
@@ -278,11 +283,7 @@ final class OperatorSession implements AutoCloseable {
     void commitRecords(Consumer<Consumer<CommitRecord>> source) {
         CommitHeader parent = chain.parent();
         if (parent != null && log.findStateSource(changelog.partition()) == null) {
-            // The new commit supersedes the evidence in the outputs.
-            if (!log.hasNote(changelog.partition(), HaltNote.DIVERGED)
-                    && LostCommits.mayHaveLostCommits(log, changelog.partition())) {
-                log.updateNotes(changelog.partition(), Set.of(HaltNote.DIVERGED), Set.of());
-            }
+            LostCommits.preserveEvidence(log, changelog.partition());
             log.setStateSource(
                     changelog.partition(),
                     StateOrder.describeSource(parent, log.getSource().getIdentity(changelog.partition())));

@@ -49,8 +49,7 @@ final class PositionPlan {
         this.policy = policy;
         progress = MoveInput.addUnreadPartitions(log, partition, FormerPositions.getProgress(log, partition, last));
         removeDeletedPartitions();
-        hasDiverged = log.hasNote(partition, HaltNote.DIVERGED)
-                || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
+        hasDiverged = !log.findLaterPublishedOffsets(partition, progress).isEmpty()
                 || LostCommits.mayHaveLostCommits(log, partition)
                 || mayHaveUnauditedLoss();
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
@@ -578,7 +577,7 @@ final class PositionPlan {
                                 task.results().getRecord(count - 1).isResultOf(record, /* comparesTimestamps= */ true));
     }
 
-    /** Lost commits can have written results to a former output topic, which readers have seen. */
+    /** Lost commits can have written results to a former output topic, which readers have seen. Only a state that has used the current one excludes that. */
     private void checkEmptyOutput(TaskResults task, long offset, boolean hadResults) {
         String output = task.output().topic();
         if (hasDiverged
@@ -586,8 +585,7 @@ final class PositionPlan {
                 && task.taskResults().findRecord(0) == null
                 && (hadResults
                         || !log.findLaterPublishedOffsets(partition, progress).isEmpty()
-                        || !log.getTopicId(output)
-                                .equals(Reseed.getIdsBeforeHalt(log, partition).apply(output)))
+                        || !OutputPartitionCounts.hasUsedTopic(progress, output, log.getTopicId(output)))
                 && SummaryReader.hasRecords(log, task.input(), offset, Long.MAX_VALUE)) {
             log.addLoss(
                     Loss.Kind.REPEATED_RESULTS,

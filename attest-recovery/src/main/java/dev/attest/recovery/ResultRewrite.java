@@ -56,6 +56,12 @@ final class ResultRewrite {
      * appends its checkpoint again.
      */
     static void preserveAudit(DamagedLog log, int partition) {
+        preserveFindings(log, partition);
+        acceptLosses(log, partition);
+    }
+
+    /** Moves the audit's findings to the halt. */
+    static void preserveFindings(DamagedLog log, int partition) {
         CommitHeader last = Objects.requireNonNull(log.findLastCommit(partition));
         List<LostResults> findings = log.auditResults(partition, /* restoresMarkers= */ true);
         ResultRewrite rewrite = new ResultRewrite(log, partition, last, last.progress(), findings);
@@ -64,7 +70,6 @@ final class ResultRewrite {
                 state -> state.withLostResults(Stream.concat(state.lostResults().stream(), rewrite.streamFindings())
                         .distinct()
                         .toList()));
-        acceptLosses(log, partition);
     }
 
     /** Adds a step after which the present losses of the fenced task {@code partition} halt it no more. */
@@ -237,9 +242,7 @@ final class ResultRewrite {
                 .filter(range -> range.startOffset() < range.endOffset())
                 .toList();
         if (!inputs.isEmpty() || !isExact) {
-            // Lost commits can have later results.
-            boolean isBounded = isExact
-                    || (!LostCommits.hasLostReceipt(log, partition) && !LostCommits.hasEvidence(log, partition));
+            boolean isBounded = isExact || !LostCommits.mayHaveLostCommits(log, partition);
             log.addLoss(
                     new Loss(
                             Loss.Kind.REPEATED_RESULTS,

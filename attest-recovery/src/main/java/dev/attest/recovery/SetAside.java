@@ -73,6 +73,11 @@ public final class SetAside {
                 log.addStep(
                         "note that task " + partition + " needs the imports on this disk",
                         () -> log.updateRecovery(partition, state -> state.withLostImport(position)));
+            } else if (!mayRepeatResults && log.isNamedAction() && isOnlyExactState(log, inspector, partition)) {
+                isComplete = false;
+                log.printLine("Task " + partition
+                        + ": kept, because it can be newer than the log, and its results cannot be replayed."
+                        + " Reseed it first, or pass --repeat-results");
             } else if (mayRepeatResults || isReplaceable(log, partition) || isDamaged(inspector, partition)) {
                 checkLostInput(log, inspector, partition);
                 Path copy = path.resolve(Integer.toString(partition));
@@ -108,6 +113,27 @@ public final class SetAside {
                             + " from this disk, with --skip-results if it is ahead of the results, or pass --repeat-results and import the rows again");
         }
         return isComplete;
+    }
+
+    /** Returns whether only a reseed from this copy can keep the task from repeating results. */
+    private static boolean isOnlyExactState(DamagedLog log, TaskInspector inspector, int partition) {
+        TaskReport.Content content = inspector.inspectTask(partition).content();
+        CommitHeader last = content == null || partition >= log.getSource().getPartitionCount()
+                ? null
+                : log.findLastCommit(partition);
+        if (content == null
+                || last == null
+                || !content.identity().equals(log.getSource().getIdentity(partition))
+                || log.findCause(partition) == null) {
+            return false;
+        }
+        CommitHeader commit = content.commit().header();
+        InputProgress disk = Reseed.markPositions(log, partition, content.identity(), commit.progress());
+        StateOrder.Order order = new StateOrder(log, content.identity(), commit, disk, last).compareStates();
+        return (order == StateOrder.Order.LATER
+                        || (order == StateOrder.Order.UNKNOWN && !log.hasNote(partition, HaltNote.RESEEDED)))
+                && TaskResults.listResults(log, partition, disk).isEmpty()
+                && !isDamaged(inspector, partition);
     }
 
     private static void checkLostInput(DamagedLog log, TaskInspector inspector, int partition) {

@@ -152,7 +152,8 @@ final class StateOrder {
                 .orElse(Timeline.Relation.UNKNOWN);
         return switch (relation) {
             case SAME -> Order.SAME;
-            case ANCESTOR -> Order.EARLIER;
+            // Two commits with one number are a fork, which only another client can have written.
+            case ANCESTOR -> isSamePoint() ? Order.UNKNOWN : Order.EARLIER;
             case DESCENDANT -> Order.LATER;
             case UNRELATED -> Order.UNKNOWN;
             // Offsets of the control topic can be reused, so they do not replace ancestors that no longer meet.
@@ -163,6 +164,11 @@ final class StateOrder {
                         ? Order.UNKNOWN
                         : compareWithoutTimelines();
         };
+    }
+
+    private boolean isSamePoint() {
+        return diskSource.sequence() == loggedSource.sequence()
+                && diskSource.timeline().equals(loggedSource.timeline());
     }
 
     private Order compareWithoutTimelines() {

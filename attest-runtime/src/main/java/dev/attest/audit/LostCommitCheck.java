@@ -190,7 +190,10 @@ public final class LostCommitCheck {
                                     PartitionRange.createForTopic(scope.description(), topic).listPartitions().stream())
                             .toList(),
                     /* baselineOffset= */ -1,
-                    /* defaultOffset= */ lacksFirstBaseline && scope.mayLackAllRecords() ? 0 : -1));
+                    /* defaultOffset= */ (lacksFirstBaseline && scope.mayLackAllRecords())
+                                    || !scope.listProducerIds(changelog).isEmpty()
+                            ? 0
+                            : -1));
         }
     }
 

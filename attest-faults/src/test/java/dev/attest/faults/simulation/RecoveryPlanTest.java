@@ -28,7 +28,6 @@ import dev.attest.testkit.simulation.Route;
 import dev.attest.testkit.simulation.SimulatedLog;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,9 +42,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The plans of {@code attest recover apply}. Each command is killed at random steps, and repeated. */
-class RecoveryPlanTest extends PaymentRecoveryTestBase {
-    private final Set<String> acceptedHashes = new HashSet<>();
-
+class RecoveryPlanTest extends PlanTestBase {
     @Test
     void lostTailOfTheOutputIsWrittenAgainWithoutAcceptance() {
         long outputOffset = output.getOffsets().end();
@@ -693,22 +690,6 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         assertThat(output.getLastStableOffset()).isEqualTo(output.getOffsets().end());
     }
 
-    /** Returns the accepted losses. */
-    private List<Loss> acceptEveryPlan(Consumer<Recovery> command) {
-        List<Loss> losses = new ArrayList<>();
-        while (true) {
-            try {
-                runWithCrashes(command);
-                return losses.stream().distinct().toList();
-            } catch (AcceptanceRequiredException e) {
-                assertThat(acceptedHashes.add(e.getPlan().computeHash()))
-                        .as("whether the hash is new")
-                        .isTrue();
-                losses.addAll(e.getPlan().losses());
-            }
-        }
-    }
-
     private List<Long> listEndOffsets() {
         return environment.cluster().listPartitions().stream()
                 .map(partition -> partition.getOffsets().end())
@@ -730,11 +711,6 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         assertThat(results).hasSize(2);
         runUntilHalt(HaltCause.LostResults.class);
         return results;
-    }
-
-    private List<String> processPayment(String id, long amountMinor) {
-        appendPayment(id, amountMinor);
-        return runWorker();
     }
 
     /** Ends the worker before it has audited the result. */
@@ -792,17 +768,5 @@ class RecoveryPlanTest extends PaymentRecoveryTestBase {
         runWithCrashes(recovery ->
                 assertThat(recovery.recoverDisk(StateDisk.DIRECTORY)).isTrue());
         runWithCrashes(Recovery::resumeTasks);
-    }
-
-    private void runWithCrashes(Consumer<Recovery> command) {
-        RecoverProcess process;
-        do {
-            process = createProcess();
-            process.scheduleCrash();
-        } while (!process.runCommand(acceptedHashes, command));
-    }
-
-    private RecoverProcess createProcess() {
-        return new RecoverProcess(environment, fleet, history, machine.getDisk());
     }
 }

@@ -9,6 +9,7 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -82,6 +83,61 @@ class StageOrphanTest extends LoadedFleetTestBase {
                                 fleet.machines().get(0).getDisk())
                         .runAction(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.SKIP)))
                 .hasMessageContaining("it would repeat results");
+    }
+
+    @Test
+    void taskWithoutACheckpointHaltsIfTheStageHasDeletedRecords() {
+        startWorkers(1, 0, PARTITION_COUNT, 5_000);
+        producer.stop();
+        runFor(5_000);
+        stopWorker();
+        getChangelog().truncateTo(0);
+        environment.getPartition("output", 0).truncateTo(0);
+        listStage().forEach(stage -> stage.deleteBefore(stage.getOffsets().end()));
+        environment.cluster().getGroupOffsets().clear();
+        fleet.machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+
+        fleet.machines().get(0).setEnabled(true);
+        runFor(20_000);
+
+        assertThat(fleet.listCopies(0).get(0).verdict().reason()).contains("can have lost commits");
+        assertThat(countStageRecords()).isZero();
+    }
+
+    @Test
+    void resumeNeedsAnAcceptanceAfterTheOtherTasksHaveTruncatedTheirIndexes() {
+        truncationDelayMs = 4_000;
+        startWorkers(1, 0, PARTITION_COUNT, 5_000);
+        producer.stop();
+        runFor(40_000);
+        long changelogEnd = getChangelog().getOffsets().end();
+        long outputEnd = environment.getPartition("output", 0).getOffsets().end();
+        for (int index = 0; index < 30; index++) {
+            producer.appendTo(0);
+        }
+        runFor(500);
+        var unused = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(new ControlRecord.Halt(0, "a worker's finding"));
+        runFor(500);
+        getChangelog().truncateTo(changelogEnd);
+        environment.getPartition("output", 0).truncateTo(outputEnd);
+        produceForOtherTasks();
+        produceForOtherTasks();
+        stopWorker();
+        environment.cluster().getGroupOffsets().clear();
+
+        assertThatThrownBy(() -> new RecoverProcess(
+                                environment,
+                                fleet,
+                                new History(environment.workload(), PARTITION_COUNT),
+                                StateDisk.createEmpty(1))
+                        .runAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT)))
+                .hasMessageContaining("Task 0, unverified results");
+    }
+
+    private SimulatedPartition getChangelog() {
+        return environment.getPartition(environment.getTopics().getChangelog(), 0);
     }
 
     @Test

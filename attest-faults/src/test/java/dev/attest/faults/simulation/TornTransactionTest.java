@@ -440,7 +440,7 @@ class TornTransactionTest extends LoadedFleetTestBase {
     }
 
     @Test
-    void repairWhoseOnlyEvidenceIsItsResultIsRepeatedOnlyByTheOperator() {
+    void repairWhoseOnlyEvidenceIsItsResultIsNotRepeated() {
         startWorkers(1, 0, taskCount, 10_000);
         stopWorkerAtConflict(true, partition -> !isChangelog(partition));
         SimulatedPartition changelog =
@@ -462,6 +462,30 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertThatThrownBy(() -> runAction(TornTransactionTest::resumeTask))
                 .hasMessageContaining("can include its repair");
         assertThat(listResults(0)).isEqualTo(results);
+
+        runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
+
+        assertThat(listResults(0)).as("results after the second repair").isEqualTo(results);
+    }
+
+    @Test
+    void repairKeepsTheEvidenceOfAnElectionAfterTheTornCommit() {
+        taskCount = 2;
+        startWorkers(1, 0, taskCount, 10_000);
+        producer.stop();
+        runFor(2_000);
+        producer.appendTo(0);
+        stopWorkerAtConflict(false, this::isChangelog);
+        environment.getPartition(environment.getTopics().getChangelog(), 0).electLeader();
+        var unused = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(new ControlRecord.Halt(0, "a worker's finding"));
+        runFor(1_000);
+
+        runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
+
+        assertThatThrownBy(() -> runAction(TornTransactionTest::resumeTask))
+                .hasMessageContaining("Task 0, unverified results");
     }
 
     private void tearTransaction(boolean isCommitDurable, boolean isChangelogAborted) {

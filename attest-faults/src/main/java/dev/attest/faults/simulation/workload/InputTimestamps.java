@@ -1,10 +1,10 @@
 package dev.attest.faults.simulation.workload;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.attest.program.LogicalTime;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** The timestamps of the committed source records of all tasks, from which every floor derives. */

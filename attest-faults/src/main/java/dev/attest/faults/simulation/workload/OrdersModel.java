@@ -2,11 +2,11 @@ package dev.attest.faults.simulation.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.attest.program.EventTimeState;
 import dev.attest.api.CommittedState;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.faults.eventtime.CallTime;
 import dev.attest.faults.simulation.workload.OrdersApplication.Order;
+import dev.attest.program.EventTimeState;
 import dev.attest.store.InputProgress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
