@@ -32,7 +32,15 @@ A deletion is one more entry in a new run, and an idle store never merges. In th
 
 Without snapshots, the total stayed in the changelog for longer than the documented window. `ErasureTest` allows 120 s for a window of 60 s, and failed after an unrelated change of timing. I suspected the audit, but its offset followed the rebuild start within 2 s. The totals' sweep held it back: a sweep was due only after new data of half the store's size plus the slack, so it ran from second 91 to 119.
 
-An erasure now makes a sweep due at once, or after the one in progress. The same run truncates at second 65. Each erasure therefore writes its task's key-value stores to the changelog once more, within the [sweep budget](sweep-budget.md). The request is not stored: repeating it at each opening, like the merge, would cost a sweep for every restart. A sweep advances only with commits, so the documented bound now names the input that it needs.
+An erasure now makes a sweep due at once, or after the one in progress. The same run truncates at second 65. Each erasure therefore writes its task's key-value stores to the changelog once more, within the [sweep budget](sweep-budget.md).
+
+At first the request was only in memory, so a restart lost it, and a sweep advanced only with input. Both weakened the documented bound. The sweep state of the erasing commit now counts the sweeps that must still end: one, or two if one is running. The task commits until that count is 0.
+
+| Rejected | Why |
+| --- | --- |
+| Repeat the request at each opening, like the merge | A sweep for every restart |
+| Restart the running sweep | Frequent erasures would let none end |
+| The commit's sequence number in the tombstone | A restore begins a changelog with other numbers |
 
 ## Limits
 

@@ -384,6 +384,7 @@ final class ActiveTask implements Participant {
         return hasUnsealedStart
                 || retiredStores.hasUnsealedWrites()
                 || execution.hasStagedProgress()
+                || buffer.isPurging()
                 || watermarks.hasUnreportedProbe()
                 || snapshots.getCommitter().needsCommit();
     }

@@ -118,6 +118,11 @@ final class AgreedStores {
         }
 
         @Override
+        public boolean isPurging() {
+            return stored.isPurging();
+        }
+
+        @Override
         public void discardOpenLayer() {
             stored.discardOpenLayer();
         }

@@ -33,6 +33,9 @@ public interface WriteBuffer extends StateReader {
     /** Returns the heap size of the open layer. */
     long getOpenBytes();
 
+    /** Returns whether a key-value store needs further commits, whose sweeps move the rebuild start past an erasure. */
+    boolean isPurging();
+
     /** Drops the writes since the last seal. */
     void discardOpenLayer();
 

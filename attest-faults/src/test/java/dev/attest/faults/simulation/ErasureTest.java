@@ -45,10 +45,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -275,8 +277,8 @@ class ErasureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void totalLeavesTheDisksTheChangelogAndTheSnapshots(boolean hasSnapshots) {
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void totalLeavesTheDisksTheChangelogAndTheSnapshots(boolean hasSnapshots, boolean restartsBeforeTheSweep) {
         createPayments(
                 2,
                 Partitioner.LEARNED,
@@ -304,6 +306,10 @@ class ErasureTest {
         var unused = run.eraseSubject("forgotten", 0);
         run.runFor(15_000);
         assertThat(countDisksWith(key)).isZero();
+        if (restartsBeforeTheSweep) {
+            run.getFleet().crashAll(false);
+            run.runFor(15_000);
+        }
         if (hasSnapshots) {
             // Three intervals and the retention, without any input.
             run.runFor(30_000);
@@ -378,6 +384,31 @@ class ErasureTest {
                 .addErasure(REMINDERS, user -> user.getBytes(UTF_8))
                 .addErasure(HOURS, user -> user.getBytes(UTF_8))
                 .build();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 300})
+    void entriesOfAnIdleTaskLeaveTheChangelogAcrossCrashes(int crashDelayMs) {
+        run = new ChangingJobRun(
+                2,
+                createLibraryJob(),
+                scenario -> scenario.taskCount() == 1 && scenario.settings().truncationDelayMs() == 5_000);
+        startWorkers();
+        run.sendRecord("events", 0, Workload.START_TIME_MS, "ann", "secret");
+        IntStream.range(0, 2_000)
+                .forEach(index -> run.sendRecord("events", 0, Workload.START_TIME_MS, "bob", "value-" + index));
+        run.waitUntil("all reports", () -> run.readValues("reports", 0).size() == 2_001);
+        String changelog = run.environment.getTopics().getChangelog();
+        Predicate<ConsumerRecord<byte[], byte[]>> hasEntry =
+                record -> record.value() != null && containsBytes(record.value(), "secret".getBytes(UTF_8));
+        assertThat(run.readRecords(changelog, 0)).anyMatch(hasEntry);
+
+        var unused = run.eraseSubject("ann", 0);
+        run.runFor(crashDelayMs);
+        run.getFleet().crashAll(true);
+        run.runFor(90_000);
+
+        assertThat(run.readRecords(changelog, 0)).noneMatch(hasEntry);
     }
 
     /** The subject has more entries than one page of the scan, so a crash can fall inside it. */

@@ -92,6 +92,34 @@ class SweepTest {
         }
     }
 
+    /** The erasure falls between two sweeps, or into one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildStartPassesAnErasureWithoutFurtherWritesAfterAReopening(boolean isSweeping) {
+        List<StoreDefinition> definitions = List.of(TOTALS, StoreDefinition.ERASURES);
+        long erasureSequence = 0;
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = loadKeys(process, definitions);
+            for (byte index = 0; index < (isSweeping ? 2 : 1); index++) {
+                buffer.getKeyValueStore(TOTALS.name()).delete(encodeKey(index));
+                buffer.getKeyValueStore(StoreDefinition.ERASURES.name()).put(new byte[] {index}, new byte[1]);
+                commit(process, buffer);
+                erasureSequence = log.getLastHeader().sequence();
+                commit(process, buffer);
+            }
+            process.drainBackgroundWork();
+        }
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            process.catchUp(log);
+            WriteBuffer buffer = process.store.openWriteBuffer(definitions);
+            for (int count = 0; count < 10 * KEY_COUNT && buffer.isPurging(); count++) {
+                commit(process, buffer);
+            }
+            assertThat(buffer.isPurging()).isFalse();
+            assertThat(log.getLastHeader().rebuildStart().sequence()).isGreaterThan(erasureSequence);
+        }
+    }
+
     @Test
     void sweepOvertakesAppendedKeys() {
         try (StoreProcess process = new StoreProcess(disk, 1)) {

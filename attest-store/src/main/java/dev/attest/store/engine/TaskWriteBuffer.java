@@ -143,6 +143,18 @@ final class TaskWriteBuffer implements WriteBuffer {
     }
 
     @Override
+    public boolean isPurging() {
+        if (!isDropped && stores.containsKey(StoreDefinition.ERASURES.name())) {
+            for (TaskState.Store store : stores.values()) {
+                if (store.table() instanceof KeyValueTable table && table.isPurging()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    @Override
     public void discardOpenLayer() {
         stores.values().forEach(store -> store.table().discardOpenLayer());
     }
@@ -173,13 +185,20 @@ final class TaskWriteBuffer implements WriteBuffer {
         long windowStartSequence = commit.sequence();
         long sweptBytes = 0;
         KeyValueTable oldestSweep = findOldestSweep();
+        TaskState.Store erasures = stores.get(StoreDefinition.ERASURES.name());
+        boolean hasErasure =
+                erasures != null && erasures.table() instanceof KeyValueTable tombstones && tombstones.hasOpenWrites();
         List<TableSection> sections = new ArrayList<>(stores.size());
         for (TaskState.Store store : stores.values()) {
             ByteWriter section = new ByteWriter(256 + previousSectionBytes[sections.size()] / 8 * 9);
             RebuildStart start;
             if (store.table() instanceof KeyValueTable table) {
                 boolean maySweep = oldestSweep == null || table.equals(oldestSweep);
-                table.planSweep(previousNewBytes, windowStartSequence, maySweep ? sweepBudget.getRemainingBytes() : 0);
+                table.planSweep(
+                        previousNewBytes,
+                        windowStartSequence,
+                        maySweep ? sweepBudget.getRemainingBytes() : 0,
+                        hasErasure);
                 start = table.seal(commit, section);
                 sweptBytes += table.getSweptBytes();
                 sweepBudget.consumeBytes(table.getSweptBytes());

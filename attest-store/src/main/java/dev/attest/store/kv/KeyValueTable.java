@@ -51,8 +51,7 @@ public final class KeyValueTable implements Table {
     private boolean wasOwner;
     private boolean hasUnflushedPurge;
 
-    /** The last applied commit at the latest {@link #requestPurge}, or 0. Not stored. */
-    private long purgeSequence;
+    private boolean isErasing;
 
     private KeyValueTable(TableContext context, FileSystem fileSystem, long seed) {
         this.context = context;
@@ -161,9 +160,8 @@ public final class KeyValueTable implements Table {
         return committed;
     }
 
-    /** Makes merges remove every deleted or replaced entry so far from the files, and a sweep free their commits. */
+    /** Makes merges remove every deleted or replaced entry so far from the files. */
     public void requestPurge() {
-        purgeSequence = lastSequence;
         if (lastSequence == 0) {
             committed.runs.requestFullMerge();
         } else {
@@ -182,11 +180,23 @@ public final class KeyValueTable implements Table {
      * @param newOtherBytes the size of the rest of the commit record, without swept entries
      * @param newWindowStartSequence the oldest commit that the task's windowed sets need
      * @param newMaxSweptBytes the size of the swept entries from which no further one is added
+     * @param hasErasure whether the commit erases a subject, so that the rebuild start must pass it soon
      */
-    public void planSweep(long newOtherBytes, long newWindowStartSequence, long newMaxSweptBytes) {
+    public void planSweep(long newOtherBytes, long newWindowStartSequence, long newMaxSweptBytes, boolean hasErasure) {
+        isErasing = hasErasure;
         maxSweptBytes = newMaxSweptBytes;
         otherBytes = newOtherBytes;
         windowStartSequence = newWindowStartSequence;
+    }
+
+    /** Returns whether the open layer has a write. */
+    public boolean hasOpenWrites() {
+        return getLayers().hasOpenWrites();
+    }
+
+    /** Returns whether the rebuild start has yet to pass an erasure, as of the last seal. */
+    public boolean isPurging() {
+        return getLayers().getSealedState().isPurging();
     }
 
     public boolean isSweeping() {
@@ -281,15 +291,12 @@ public final class KeyValueTable implements Table {
         SweepState next = getLayers().seal(entries, open -> {
             int deltaBytes = entries.getLength();
             open.advanceSweep(
-                    context,
-                    commit,
-                    committed,
-                    otherBytes + deltaBytes,
-                    windowStartSequence,
-                    purgeSequence,
-                    maxSweptBytes,
-                    entries);
+                    context, commit, committed, otherBytes + deltaBytes, windowStartSequence, maxSweptBytes, entries);
             sweptBytes = entries.getLength() - deltaBytes;
+            // An empty section has no sweep state, and is a rebuild start itself.
+            if (isErasing && (open.content.entryCount > 0 || deltaBytes > 0)) {
+                open.requestPurge();
+            }
         });
         if (commit.version() == FormatVersion.V1 || next.content.entryCount > 0 || entries.getLength() > 0) {
             int deltaBytes = entries.getLength() - sweptBytes;

@@ -20,6 +20,9 @@ final class SweepState {
     /** The new data between sweeps that free no changelog, as a multiple of the live size. */
     private static final int RARE_SWEEP_SPAN = 128;
 
+    /** Bit 0 is set during a sweep, and the higher bits have {@link #purgeSweepCount}. */
+    private static final int MAX_FLAGS = 5;
+
     final ContentSummary content;
 
     /** The start of the last complete sweep; sequence number 0 before the store's first commit. */
@@ -29,6 +32,9 @@ final class SweepState {
     private long idleBytes;
 
     private @Nullable ActiveSweep active;
+
+    /** The sweeps that must still end, the active one included, until the rebuild start is past the last erasure. */
+    private int purgeSweepCount;
 
     /** Whether this copy has swept all entries of the active sweep itself. Not stored. */
     private boolean isSweepLocal;
@@ -45,7 +51,9 @@ final class SweepState {
     /** Reads a state whose sequence numbers were written relative to {@code sequence}. */
     static SweepState readFrom(ByteReader input, long sequence) {
         SweepState state = new SweepState(ContentSummary.readFrom(input), readStart(input, sequence));
-        if (input.readVarIntAtMost(1) == 0) {
+        int flags = input.readVarIntAtMost(MAX_FLAGS);
+        state.purgeSweepCount = flags >> 1;
+        if ((flags & 1) == 0) {
             state.idleBytes = input.readVarLong();
         } else {
             state.active =
@@ -57,7 +65,7 @@ final class SweepState {
     void writeTo(ByteWriter output, long sequence) {
         content.writeTo(output);
         writeStart(output, rebuildStart, sequence);
-        output.writeByte(active == null ? 0 : 1);
+        output.writeByte(purgeSweepCount << 1 | (active == null ? 0 : 1));
         if (active == null) {
             output.writeVarLong(idleBytes);
         } else {
@@ -70,6 +78,7 @@ final class SweepState {
     SweepState copy() {
         SweepState copy = new SweepState(content.copy(), rebuildStart);
         copy.idleBytes = idleBytes;
+        copy.purgeSweepCount = purgeSweepCount;
         copy.isSweepLocal = isSweepLocal;
         copy.active = active == null
                 ? null
@@ -84,6 +93,15 @@ final class SweepState {
 
     boolean isSweeping() {
         return active != null;
+    }
+
+    /** Makes sweeps due until one that starts after this commit has ended. */
+    void requestPurge() {
+        purgeSweepCount = active == null ? 1 : 2;
+    }
+
+    boolean isPurging() {
+        return purgeSweepCount > 0;
     }
 
     boolean hasSameEncoding(SweepState other) {
@@ -129,7 +147,6 @@ final class SweepState {
      *
      * @param newBytes the size of this commit without swept entries
      * @param windowStartSequence the oldest commit that the task's windowed sets need
-     * @param purgeSequence a sweep is due at once until a complete one has started after this commit
      */
     void advanceSweep(
             TableContext context,
@@ -137,7 +154,6 @@ final class SweepState {
             CommittedEntries entries,
             long newBytes,
             long windowStartSequence,
-            long purgeSequence,
             long maxBytes,
             ByteWriter output) {
         if (content.entryCount == 0 || rebuildStart.sequence() == 0) {
@@ -151,7 +167,7 @@ final class SweepState {
             long dueBytes = rebuildStart.sequence() < windowStartSequence
                     ? content.byteCount / 2
                     : RARE_SWEEP_SPAN * content.byteCount;
-            if (idleBytes < dueBytes + slackBytes && rebuildStart.sequence() > purgeSequence) {
+            if (idleBytes < dueBytes + slackBytes && !isPurging()) {
                 return;
             }
             active = new ActiveSweep(commit.asRebuildStart(), Bytes.EMPTY, new ContentSummary());
@@ -188,6 +204,7 @@ final class SweepState {
         rebuildStart = start;
         idleBytes = 0;
         active = null;
+        purgeSweepCount = Math.max(0, purgeSweepCount - 1);
     }
 
     private static void writeStart(ByteWriter output, RebuildStart start, long sequence) {

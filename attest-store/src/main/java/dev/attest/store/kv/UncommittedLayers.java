@@ -142,6 +142,18 @@ final class UncommittedLayers implements KeyValueBuffer {
         return log.getTail() - sealedEnd;
     }
 
+    boolean hasOpenWrites() {
+        long end = log.getTail();
+        for (long address = log.findVersion(sealedEnd, end);
+                address < end;
+                address = log.findNextVersion(address, end)) {
+            if ((log.getFlags(address) & (VersionLog.CLEAN | VersionLog.DEAD)) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Seals the open layer and encodes its changes. Returns the state after {@code sweep} has advanced it. */
     SweepState seal(ByteWriter delta, Consumer<SweepState> sweep) {
         long end = log.getTail();
