@@ -205,6 +205,9 @@ public final class ApplicationBuilder {
      * copy commits in the same transaction as the input position. It has the original key, value, timestamp and headers,
      * and the headers {@code attest.error.topic}, {@code .partition}, {@code .offset} and {@code .cause}. A copy that
      * is too large for the topic has only those four headers and {@code attest.error.omitted}.
+     *
+     * <p>It keeps a task running past a bad record. It is off by default, because a bug in a processor then removes valid
+     * records from the results. Turn it on if someone reads that topic, and a halt is worse ({@code journal/bad-records.md}).
      */
     public ApplicationBuilder setDeadLetterTopic(String topicName) {
         Arguments.checkName("topic", topicName);
@@ -215,8 +218,9 @@ public final class ApplicationBuilder {
     /**
      * Lets a new worker run the processors, handlers and Serdes on current input for a few seconds, and discard their
      * writes and outputs. The JVM has then compiled them when the first task arrives, which shortens that task's stall.
-     * Call it only if they have no other side effects: a dry run sees each record many times, while its owner processes
-     * it too, and reads state that is not verified.
+     *
+     * <p>It is off by default, because a dry run sees each record many times, while its owner processes it too, and reads state
+     * that is not verified. Turn it on if that code has no other side effects ({@code journal/handover.md}).
      */
     public ApplicationBuilder allowDryRuns() {
         allowsDryRuns = true;
@@ -242,6 +246,9 @@ public final class ApplicationBuilder {
 
     /**
      * Gives each task a {@link PartitionCheck}, which the processors must then call for every key that has no state.
+     *
+     * <p>It finds producers that disagree about a key's partition. It is off by default, because it needs those calls, and
+     * knows only three hashes. Turn it on if a key must never have state in two tasks ({@code journal/partitioning.md}).
      *
      * @param store a store of this application with an entry for each key that has state. A task reads it once, when it
      *     first runs with the check

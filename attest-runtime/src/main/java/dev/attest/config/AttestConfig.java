@@ -206,17 +206,17 @@ public final class AttestConfig implements KafkaConfig {
                     atLeast(0),
                     LOW,
                     "The least state of a task that this worker requests as files. It rebuilds smaller copies from the changelog.")
-            // A store gives backups and a failover to another region, and shortens the changelog from a window to
-            // hours. It is off
-            // because only the operator knows a durable one, and the changelog then no longer suffices without it. Set
-            // it for any
-            // production state that is large or cannot be computed again (journal/snapshots.md).
+            // A store gives backups and a failover to another region, and shortens the changelog to hours.
+            // It is off because only the operator knows a durable one, which a rebuild then needs.
+            // Set it for any state that is large or cannot be computed again (journal/snapshots.md).
             .define(
                     SNAPSHOT_STORE,
                     STRING,
                     "",
                     MEDIUM,
                     "Where the worker keeps snapshots: s3://bucket/prefix or file:///directory. Empty takes none.")
+            // It lets a directory store shorten the changelog. It is off because the directory can be on a disk
+            // that is lost with its worker. Set it for a replicated network file system (journal/snapshots.md).
             .define(
                     SNAPSHOT_DIRECTORY_SHARED,
                     BOOLEAN,

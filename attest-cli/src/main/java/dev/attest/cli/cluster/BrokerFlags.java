@@ -18,6 +18,8 @@ final class BrokerFlags {
             description = "The port of the first broker on this machine. Default: ${DEFAULT-VALUE}.")
     int port = 9092;
 
+    // It shortens each commit by the brokers' syncs. It is off because local replicas lose power together.
+    // Turn it on for throwaway data, or for brokers on separate machines (journal/kafka-checks.md).
     @Option(
             names = "--no-fsync",
             description = "Faster, but a power loss on all replicas of a partition loses commits.")
