@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Joins the small batches that wait in a cursor. The store reads of one batch overlap, so a task that is slower than its
  * fetches would otherwise read the disk for two or three records at a time, however long its backlog.
  */
-public final class CoalescingCursor implements Cursor {
+public final class CoalescingCursor extends ForwardingCursor {
     static final int MAX_PART_BYTES = 8 << 10;
     static final int MAX_JOINED_BYTES = 64 << 10;
     private static final long BATCH_OVERHEAD_BYTES = 256;
@@ -93,32 +93,7 @@ public final class CoalescingCursor implements Cursor {
     }
 
     @Override
-    public void recycleBatch(Batch batch) {
-        delegate.recycleBatch(batch);
-    }
-
-    @Override
-    public long getEndOffset() {
-        return delegate.getEndOffset();
-    }
-
-    @Override
-    public long getHighWatermark() {
-        return delegate.getHighWatermark();
-    }
-
-    @Override
-    public @Nullable Stall getStall() {
-        return delegate.getStall();
-    }
-
-    @Override
-    public void expediteFetches() {
-        delegate.expediteFetches();
-    }
-
-    @Override
-    public void close() {
-        delegate.close();
+    protected Cursor getDelegate() {
+        return delegate;
     }
 }

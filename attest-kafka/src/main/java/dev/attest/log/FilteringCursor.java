@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Omits the records in some ranges of offsets, as a cursor omits aborted ones. */
-public final class FilteringCursor implements Cursor {
+public final class FilteringCursor extends ForwardingCursor {
     private final Cursor delegate;
     private final NavigableMap<Long, Long> endOffsets;
 
@@ -39,32 +39,7 @@ public final class FilteringCursor implements Cursor {
     }
 
     @Override
-    public void recycleBatch(Batch batch) {
-        delegate.recycleBatch(batch);
-    }
-
-    @Override
-    public long getEndOffset() {
-        return delegate.getEndOffset();
-    }
-
-    @Override
-    public long getHighWatermark() {
-        return delegate.getHighWatermark();
-    }
-
-    @Override
-    public @Nullable Stall getStall() {
-        return delegate.getStall();
-    }
-
-    @Override
-    public void expediteFetches() {
-        delegate.expediteFetches();
-    }
-
-    @Override
-    public void close() {
-        delegate.close();
+    protected Cursor getDelegate() {
+        return delegate;
     }
 }

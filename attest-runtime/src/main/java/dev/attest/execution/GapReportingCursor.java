@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.log.Cursor;
 import dev.attest.log.FetchedRecords;
+import dev.attest.log.ForwardingCursor;
 import dev.attest.log.InputGaps;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Passes the compaction gaps of a table, and reports them to its {@link TableGaps}. From a gap on it reads ahead to the end of
  * their range, which shows the keys that can have lost a record.
  */
-final class GapReportingCursor implements Cursor {
+final class GapReportingCursor extends ForwardingCursor {
     private static final long MAX_LOOKAHEAD_BYTES = 4 << 20;
 
     private final TopicPartition partition;
@@ -148,23 +149,13 @@ final class GapReportingCursor implements Cursor {
     }
 
     @Override
-    public long getHighWatermark() {
-        return delegate.getHighWatermark();
-    }
-
-    @Override
-    public @Nullable Stall getStall() {
-        return delegate.getStall();
-    }
-
-    @Override
     public void markMerged() {
         isMerged = true;
         delegate.markMerged();
     }
 
     @Override
-    public void close() {
-        delegate.close();
+    protected Cursor getDelegate() {
+        return delegate;
     }
 }

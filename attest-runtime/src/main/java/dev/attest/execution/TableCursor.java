@@ -1,6 +1,7 @@
 package dev.attest.execution;
 
 import dev.attest.log.Cursor;
+import dev.attest.log.ForwardingCursor;
 import dev.attest.log.InputGaps;
 import dev.attest.log.LogReader;
 import dev.attest.log.PositionLostException;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a table, and passes a gap only while that cannot hide an expired tombstone. Transactions leave gaps between records
  * too, so a suspected batch is fetched again with a cursor that refuses only those of compaction.
  */
-final class TableCursor implements Cursor {
+final class TableCursor extends ForwardingCursor {
     private final TopicPartition partition;
     private final ExecutionContext context;
     private final TableFreshness freshness;
@@ -115,33 +116,13 @@ final class TableCursor implements Cursor {
     }
 
     @Override
-    public void recycleBatch(Batch batch) {
-        delegate.recycleBatch(batch);
-    }
-
-    @Override
-    public long getEndOffset() {
-        return delegate.getEndOffset();
-    }
-
-    @Override
-    public long getHighWatermark() {
-        return delegate.getHighWatermark();
-    }
-
-    @Override
-    public @Nullable Stall getStall() {
-        return delegate.getStall();
-    }
-
-    @Override
     public void markMerged() {
         isMerged = true;
         delegate.markMerged();
     }
 
     @Override
-    public void close() {
-        delegate.close();
+    protected Cursor getDelegate() {
+        return delegate;
     }
 }
