@@ -9,11 +9,8 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
-import dev.attest.payments.ImportContent;
-import dev.attest.payments.PaymentResults;
-import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
-import dev.attest.recovery.ImportFormat;
+import dev.attest.recovery.PaymentFormats;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.ResultFormat;
 import dev.attest.runtime.BlockingScheduling;
@@ -181,23 +178,7 @@ public final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
 
     @Override
     public ResultFormat getResultFormat() {
-        return new ResultFormat(
-                PaymentResults.STORE_NAMES,
-                Payments.IMPORTS,
-                new ImportFormat(
-                        ImportContent::hasHandover,
-                        ImportContent::findTakeoverOffsets,
-                        ImportContent::hasRows,
-                        ImportContent::hasTotals,
-                        ImportContent::visitIds,
-                        ImportContent::readLastOpening,
-                        PaymentResults::encodeImport),
-                PaymentResults.RESULT_PATTERN,
-                PaymentResults::parsePaymentId,
-                PaymentResults::extractDecision,
-                PaymentResults::extractTotal,
-                PaymentResults::compareCount,
-                PaymentResults::findIdIfImported);
+        return PaymentFormats.RESULTS;
     }
 
     @Override

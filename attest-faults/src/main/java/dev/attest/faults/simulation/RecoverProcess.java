@@ -6,12 +6,9 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
-import dev.attest.payments.ImportContent;
-import dev.attest.payments.PaymentResults;
-import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.DamagedLog;
-import dev.attest.recovery.ImportFormat;
+import dev.attest.recovery.PaymentFormats;
 import dev.attest.recovery.Recovery;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.recovery.ResultFormat;
@@ -207,23 +204,7 @@ final class RecoverProcess implements RecoveryEnvironment {
         if (!hasResultFormat) {
             return null;
         }
-        return new ResultFormat(
-                PaymentResults.STORE_NAMES,
-                Payments.IMPORTS,
-                new ImportFormat(
-                        ImportContent::hasHandover,
-                        ImportContent::findTakeoverOffsets,
-                        ImportContent::hasRows,
-                        ImportContent::hasTotals,
-                        ImportContent::visitIds,
-                        ImportContent::readLastOpening,
-                        PaymentResults::encodeImport),
-                PaymentResults.RESULT_PATTERN,
-                PaymentResults::parsePaymentId,
-                PaymentResults::extractDecision,
-                PaymentResults::extractTotal,
-                PaymentResults::compareCount,
-                PaymentResults::findIdIfImported);
+        return PaymentFormats.RESULTS;
     }
 
     @Override
