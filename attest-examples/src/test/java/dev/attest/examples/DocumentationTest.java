@@ -18,6 +18,7 @@ class DocumentationTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "README.md",
                 "docs/tutorial.md",
                 "docs/concepts.md",
                 "docs/dsl.md",
