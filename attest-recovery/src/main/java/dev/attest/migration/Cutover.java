@@ -95,7 +95,8 @@ public final class Cutover {
 
     private void runSteps(TaskPhases initialPhases) {
         GroupFollower follower = oldSystem == null ? null : new GroupFollower(oldSystem, replay);
-        new StartCheck(request, replay, restore, initialPhases).checkStart(this::observePredecessors);
+        new StartCheck(request, replay, restore, initialPhases)
+                .checkStart(this::observePredecessors, oldSystem != null);
         replay.admitPayments(replay.getStartOffsets());
         TaskPhases phases = replay.readPhases();
         if (phases.isAnyHeld()) {

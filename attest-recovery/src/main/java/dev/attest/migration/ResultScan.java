@@ -3,6 +3,7 @@ package dev.attest.migration;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.log.OffsetRange;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -10,12 +11,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** The digests of the results that an application has committed since a snapshot, and the input offsets after them. */
 final class ResultScan {
@@ -107,6 +111,30 @@ final class ResultScan {
     /** Reads only the end of each partition, because a topic without matching results would be read completely. */
     void scanTopicEnd(String topic) {
         scanResults(topic, END_SCAN_OFFSETS, result -> true);
+    }
+
+    /** Returns a first or last result in a partition of {@code topic} that no payment from the snapshot on has. */
+    Optional<ScannedResult> findUnreplayedResult(String topic) {
+        List<ScannedResult> samples = new ArrayList<>();
+        input.cluster().findTopic(topic).ifPresent(output -> {
+            long[] starts = output.fetchOffsets(Cluster.Bound.LOG_START);
+            long[] ends = output.fetchOffsets(Cluster.Bound.STABLE_OFFSET);
+            for (int index = 0; index < ends.length; index++) {
+                long firstEnd = Math.min(ends[index], starts[index] + END_SCAN_OFFSETS);
+                Deque<ScannedResult> results = new ArrayDeque<>();
+                Consumer<ConsumerRecord<byte[], byte[]>> collect =
+                        record -> ScannedResult.parseRecord(record).ifPresent(results::add);
+                output.readRange(index, starts[index], firstEnd, collect);
+                output.readRange(index, Math.max(firstEnd, ends[index] - END_SCAN_OFFSETS), ends[index], collect);
+                if (!results.isEmpty()) {
+                    samples.addAll(List.of(results.getFirst(), results.getLast()));
+                }
+            }
+        });
+        Predicate<ScannedResult> hasPayment = matchPayments(samples);
+        return samples.stream()
+                .filter(result -> result.inputOffset() < getStartOffset(result.task()) || !hasPayment.test(result))
+                .findFirst();
     }
 
     /** Covers only the results of input offsets below {@code limitOffsets}, which is indexed by task. */

@@ -38,7 +38,7 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
     }
 
     /** Returns if the start has no loss, or only accepted ones. */
-    void checkStart(Supplier<Predecessors> observer) {
+    void checkStart(Supplier<Predecessors> observer, boolean followsGroup) {
         TopicView input = replay.input();
         PlanReview review = replay.review();
         long[] logStarts = input.fetchOffsets(Cluster.Bound.LOG_START);
@@ -65,12 +65,25 @@ record StartCheck(CutoverRequest request, Replay replay, RestoreState restore, T
             Predecessors predecessors = observer.get();
             review.checkRisk(Risk.SHORTER_WINDOW, () -> predecessors.describeLongerWindow(replay.getStartOffsets()));
             review.checkRisk(Risk.MISSING_IMPORTS, () -> predecessors.describeMissingImports(replay.getStartOffsets()));
+            if (!followsGroup && !restore.getProperties().containsKey(RestoreState.IMPORTED)) {
+                review.checkRisk(Risk.DIFFERENT_RESULTS, () -> describeLostTotals(predecessors.getOwnOutput()));
+            }
         }
         review.requireAcceptance();
         if (review.isWaived(Risk.SKIPPED_RESULTS)) {
             commitRequest(RetiredInput.createRemoval());
         }
         retired.map(RetiredInput::createRequest).ifPresent(this::commitRequest);
+    }
+
+    /** The workers' check of a first start leaves the output to the cut-over. Without imports, only the replay gives totals. */
+    private Optional<String> describeLostTotals(String output) {
+        return new ResultScan(replay.input(), replay.positions(), replay.getStartOffsets())
+                .findUnreplayedResult(output)
+                .map(
+                        unused -> "The application has no imported rows, but topic " + output
+                                + " has results of payments that it will not read. Unless those are another application's, its totals would lack them."
+                                + " If the application has lost its topics, recover it from its disks, its snapshots or a backup");
     }
 
     private void commitRequest(ImportBatch request) {

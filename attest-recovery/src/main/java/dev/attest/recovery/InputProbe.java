@@ -66,6 +66,16 @@ final class InputProbe {
         return new InputPosition(offset, NO_EPOCH);
     }
 
+    /** Returns whether {@code input} can have lost records from {@code offset} on, which takes an election there. */
+    static boolean hasElectionFrom(DamagedLog log, TopicPartition input, long offset) {
+        return log
+                .waitForResult(
+                        "the elections of " + input, log.getSource().getLog().findLeaderChanges(input, 0, offset))
+                .offsets()
+                .stream()
+                .anyMatch(election -> election >= offset);
+    }
+
     /** Returns whether {@code input} has lost its end, and with it records that a task at {@code position} has read. */
     static boolean hasLostRecords(DamagedLog log, TopicPartition input, InputPosition position) {
         if (position.offset() <= 0) {

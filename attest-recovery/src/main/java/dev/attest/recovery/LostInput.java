@@ -48,14 +48,17 @@ final class LostInput {
                         || agreement.getDefinition().topics().get(input.topic()) == Definition.TopicRole.INPUT);
     }
 
+    /** An operator's commit can have moved the position back, while the state has kept that input. */
+    static long findStateOffset(DamagedLog log, TopicPartition input, InputProgress progress) {
+        StateSource source = log.findStateSource(log.getTask(input));
+        return Math.max(
+                FormerPositions.getOffset(progress, log.getName(input)),
+                source == null ? 0 : source.offsets().getOrDefault(log.getName(input), 0L));
+    }
+
     private static void addLoss(
             DamagedLog log, TopicPartition input, CommitHeader last, long startOffset, long endOffset) {
-        // An operator's commit can have moved the position back, while the state has kept that input.
-        StateSource source = log.findStateSource(log.getTask(input));
-        long stateOffset = Math.max(
-                FormerPositions.getOffset(last.progress(), log.getName(input)),
-                source == null ? 0 : source.offsets().getOrDefault(log.getName(input), 0L));
-        long firstOffset = Math.max(startOffset, stateOffset);
+        long firstOffset = Math.max(startOffset, findStateOffset(log, input, last.progress()));
         if (firstOffset < endOffset) {
             log.addImpliedLoss(
                     new Loss(

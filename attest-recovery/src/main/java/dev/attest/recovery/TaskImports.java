@@ -55,14 +55,26 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
 
     /** Returns whether a lost commit can have made the unfinished handover of {@code input} final. */
     boolean mayHaveTakenOver(String input) {
-        return isFormer()
-                || getOffset() < InputProbe.getOffsets(log, partition).start()
-                || hasUnreadValue(value -> !format.takeoverParser()
-                        .apply(value, partition.partition())
-                        .isEmpty())
+        return lacksUnreadRecords()
+                || hasUnreadTakeover()
                 || (log.findLaterPublishedOffsets(partition.partition(), progress)
                                 .containsKey(input)
                         && !hasUnreadValue(format.handoverTest()));
+    }
+
+    /** Returns whether a lost commit can have read a takeover that the task will not read again. */
+    boolean mayHaveLostTakeover() {
+        return !hasUnreadTakeover()
+                && (lacksUnreadRecords() || InputProbe.hasElectionFrom(log, partition, getOffset()));
+    }
+
+    private boolean lacksUnreadRecords() {
+        return isFormer() || getOffset() < InputProbe.getOffsets(log, partition).start();
+    }
+
+    private boolean hasUnreadTakeover() {
+        return hasUnreadValue(value ->
+                !format.takeoverParser().apply(value, partition.partition()).isEmpty());
     }
 
     /** Returns whether an unread record has rows. */

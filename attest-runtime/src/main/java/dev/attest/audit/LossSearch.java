@@ -113,12 +113,14 @@ final class LossSearch {
                 ? completedFuture(false)
                 : history.findPrevious(position).thenCompose(previous -> {
                     if (previous.isEmpty()) {
-                        if (needsPredecessor() || (span.isAudited() && intactProducers.isEmpty())) {
+                        boolean lacksAuditedResults = span.isAudited() && intactProducers.isEmpty();
+                        // A deleted predecessor only widens the loss of its successor, and proves nothing.
+                        if (needsPredecessor() || lacksAuditedResults) {
                             addLoss(
                                     0,
                                     lossEnd < 0 ? history.endOffset : lossEnd,
                                     span.epochEnd(),
-                                    /* isContradicted= */ !isLossUnbounded);
+                                    /* isContradicted= */ lacksAuditedResults && !isLossUnbounded);
                         }
                         return checkDeletedTransactions(span).thenApply(done -> false);
                     }

@@ -74,7 +74,11 @@ public record OrphanScope(
 
     /** Returns whether the task can have written results although neither the changelog nor the control topic shows it. */
     boolean mayLackAllRecords() {
-        return hasElection() && control.hasElectionSinceIdentity();
+        // A recreated control topic has had no election, but lacks the producers of the last commit.
+        return hasElection()
+                && (control.hasElectionSinceIdentity()
+                        || (commitOffset > 0
+                                && listProducerIds(history.changelog).isEmpty()));
     }
 
     /**

@@ -239,7 +239,9 @@ public final class EvidenceVerification {
             finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
             if (finding == null) {
                 awaited = "the audit of its results";
-                if (!getAudit().pollAcquisition()) {
+                // Only a finding prevents the repair of a tear, whose aborted records the audit would take for lost
+                // results.
+                if (getTear() == null && !getAudit().pollAcquisition()) {
                     return Status.PENDING;
                 }
                 // An operator can accept this finding only after any lost results.

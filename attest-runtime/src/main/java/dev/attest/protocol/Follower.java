@@ -1,11 +1,13 @@
 package dev.attest.protocol;
 
+import dev.attest.changelog.AnchorProbe;
 import dev.attest.changelog.ChainCheck;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitReader;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.changelog.RebuildStartSearch;
 import dev.attest.changelog.RecentWriters;
+import dev.attest.control.LogMonitor;
 import dev.attest.control.OutputOffsets;
 import dev.attest.log.Cursor;
 import dev.attest.log.OffsetRange;
@@ -36,6 +38,7 @@ public final class Follower implements AutoCloseable {
     private @Nullable String suspectedDamage;
     private @Nullable SnapshotCatalog neededSnapshots;
     private @Nullable PendingBarrier barrier;
+    private @Nullable AnchorProbe probe;
     private @Nullable MigrationReader audit;
     private long retryAtMs = Long.MIN_VALUE;
     private long nextAuditMs = Long.MIN_VALUE;
@@ -212,6 +215,20 @@ public final class Follower implements AutoCloseable {
         }
     }
 
+    /** Throws {@link LogDamageException} if the log has lost the copy's last commit. It needs no barrier and no later commit. */
+    public void checkAnchor(LogMonitor monitor) {
+        CommitPoint last = chain.isAnchored() ? null : copy.getLastCommit();
+        if (probe != null && !probe.getAnchor().equals(last)) {
+            probe = null;
+        }
+        if (probe == null && last != null && (offsetsAfterLoss != null || getLag() == 0)) {
+            probe = new AnchorProbe(changelog, last, monitor);
+        }
+        if (probe != null) {
+            probe.checkAnchor(getPosition());
+        }
+    }
+
     private boolean pollAudit(MigrationReader current) {
         progressCount++;
         host.scheduleStep(MigrationReader.AUDIT_CHECK_INTERVAL_MS);
@@ -293,7 +310,7 @@ public final class Follower implements AutoCloseable {
         if (last != null && last.offset() < range.start()) {
             copy.markDamaged(ChainCheck.describe(last) + " is older than the log start, offset " + range.start());
         } else {
-            // Only a barrier can show that the disk is ahead of the log.
+            // Only an append can show that the disk is ahead of the log.
             retryAtMs = host.getNowMs() + RETRY_DELAY_MS;
         }
     }
@@ -349,6 +366,7 @@ public final class Follower implements AutoCloseable {
         close();
         rebuildEnd = null;
         offsetsAfterLoss = null;
+        probe = null;
     }
 
     @Override

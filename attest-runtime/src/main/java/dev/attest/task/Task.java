@@ -325,6 +325,7 @@ public final class Task {
                 return phase;
             }
             follower.advance();
+            follower.checkAnchor(context.monitor());
         } else {
             snapshotSource.cancelLoad();
             peerSource.finishRestore();

@@ -15,10 +15,13 @@ import dev.attest.task.PhaseName;
 import dev.attest.task.Verdict;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.worker.WorkerStatus;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -249,10 +252,11 @@ final class DamageRun {
         long stablePeriodMs = environment.scenario().settings().logCheckIntervalMs() + 2_000;
         long exactSinceMs = Long.MAX_VALUE;
         boolean hasRepeatedCutover = false;
+        Map<Integer, Long> transferBytes = new HashMap<>();
         while (true) {
             simulation.runFor(POLL_INTERVAL_MS + (scheduler.getMonotonicMs() - startMs) / 10);
             long nowMs = scheduler.getMonotonicMs();
-            boolean isOverdue = nowMs - startMs > OUTCOME_TIMEOUT_MS;
+            boolean isOverdue = nowMs - startMs > OUTCOME_TIMEOUT_MS + measureTransfersMs(transferBytes);
             if (isHalted(isOverdue) || lastRefusalMs > startMs) {
                 requireNoWrongResult();
                 return false;
@@ -290,6 +294,17 @@ final class DamageRun {
                 new ClockCorrection(environment, fleet, history, producer).correctSlowClocks();
             }
         }
+    }
+
+    /** Adds each task's largest transfer to {@code transferBytes}, and returns the time that the rate limit needs for them. */
+    private long measureTransfersMs(Map<Integer, Long> transferBytes) {
+        streamTasks()
+                .forEach(task -> fleet.listCopies(task).stream()
+                        .flatMap(copy -> Stream.ofNullable(copy.transfer()))
+                        .forEach(transfer -> transferBytes.merge(task, transfer.totalBytes(), Math::max)));
+        return transferBytes.values().stream().mapToLong(Long::longValue).sum()
+                * 1_000
+                / environment.scenario().createTransferSettings().bytesPerSecond();
     }
 
     /** Returns the differences that further processing or a recovery can remove. */

@@ -102,6 +102,9 @@ final class TornShares {
         }
         authors.put(task, author);
         contents.keySet().removeIf(isCommitted);
+        if (contents.containsKey(changelog)) {
+            history.addTornCommit(task, author);
+        }
         if (!contents.isEmpty()) {
             tornShares.put(task, new Share(author, outputs, contents));
         }

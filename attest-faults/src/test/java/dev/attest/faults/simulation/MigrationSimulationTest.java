@@ -150,6 +150,22 @@ class MigrationSimulationTest {
     }
 
     @Test
+    void startWithoutImportsBesideResultsOfALostInputNeedsAnAcceptance() {
+        Job old = fixture.new Job("old", "input", "output", 2, false);
+        fixture.sendPayments("input", 60);
+        fixture.assertResults("output", result -> true);
+        old.killWorker();
+        fixture.runCommand(cluster -> new Reset(cluster, "old", null, true).resetApplication(false));
+        fixture.listPartitions("input")
+                .forEach(input -> input.deleteBefore(input.getOffsets().end()));
+        Job next = fixture.new Job("new", "input", "output", 2, true);
+        var cutover = createCutover(createRequest(next, writeEndPositions(), List.of()), false);
+
+        assertThatThrownBy(() -> fixture.runCommand(cutover))
+                .hasMessageContainingAll("has no imported rows, but topic output has results", "--accept");
+    }
+
+    @Test
     void restoreBeforeAnIncompleteSeriesOfResultsNeedsAnAcceptance() {
         Job old = startOldJob(1);
         Path positions = old.exportState();

@@ -17,6 +17,7 @@ import dev.attest.recovery.Resume;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -260,6 +261,32 @@ class OrphanResultTest extends LoadedFleetTestBase {
         runWorker();
 
         assertThat(countResults()).isEqualTo(resultCount);
+    }
+
+    @Test
+    void sharedResultsShowALossBeforeTheFirstCheckpointAfterARepinOfTheControlTopic() {
+        outputPartitionCount = 3;
+        startWorkers(1, 0, TASKS.size(), 0);
+        assertThat(scheduler.runUntil(() -> countResults() > 0, 60_000)).isTrue();
+        producer.stop();
+        runFor(300);
+        long changelogEnd = getChangelog(0).getOffsets().end();
+        SimulatedPartition input =
+                environment.getPartition(environment.listExternalInputs().get(0), 0);
+        long inputEnd = input.getOffsets().end();
+        producer.appendTo(0);
+        stopWorkerAfter(300);
+        assertThat(getChangelog(0).readCommitted(0))
+                .noneMatch(record -> Arrays.equals(record.key(), "audit".getBytes(StandardCharsets.UTF_8)));
+        getChangelog(0).truncateTo(changelogEnd);
+        input.truncateTo(inputEnd);
+        loseOtherEvidence(0);
+        environment.cluster().createTopic(getControl().getName().topic(), 1, 1 << 20);
+
+        runAction(Repin::replaceIdentity);
+        runWorker();
+
+        assertThat(readLastHaltReason()).contains("whose results are in");
     }
 
     private void startAndStopWorker(int partitionCount) {

@@ -395,6 +395,22 @@ class OutputAuditTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void deletedCommitRecordOfExpiredResultsProvesNoLoss() {
+        startIdleWorker();
+        runFor(ROUND_DURATION_MS);
+        producer.appendTo(0);
+        runFor(500);
+
+        // Only the output index and the marker of the last commit remain.
+        getChangelog().deleteBefore(getChangelog().getOffsets().end() - 2);
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+        getOutput().electLeader();
+        runFor(2 * ROUND_DURATION_MS);
+
+        assertThat(readLastHaltReason()).contains("so they can have been lost");
+    }
+
+    @Test
     void resultsInARecreatedOutputAreAuditedAfterACrashBeforeTheirCheckpoint() {
         startIdleWorker();
         setWorkerEnabled(false);

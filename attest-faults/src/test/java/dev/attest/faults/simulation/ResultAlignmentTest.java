@@ -603,7 +603,9 @@ class ResultAlignmentTest extends RecoveryTestBase {
     void secondMirrorWhoseFormerResultsHaveExpiredNeedsNoOption() {
         completeFailover();
         int formerCount = readTopic(OUTPUT).size();
-        int resultCount = runUnderLoad().size();
+        int resultCount = runUnderLoad().size() + 1;
+        // A mirror cannot show that a state is only a transaction marker ahead of its results.
+        producer.appendToAll();
         stopWorker();
         environment
                 .getPartition(OUTPUT, 0)

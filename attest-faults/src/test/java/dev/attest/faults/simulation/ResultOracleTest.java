@@ -2,13 +2,18 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.simulation.history.Event;
+import dev.attest.faults.simulation.history.FetchedRecords;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.oracle.Deviation;
 import dev.attest.faults.simulation.oracle.ResultOracle;
+import dev.attest.log.OffsetRange;
 import dev.attest.log.ProducerRecords;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +109,35 @@ class ResultOracleTest extends LoadedFleetTestBase {
         assertThat(listDifferences()).singleElement().asString().startsWith("the state lacks offset " + inputOffset);
 
         acceptDeviation(Deviation.Kind.LOST_INPUT, 1);
+        assertThat(listDifferences()).isEmpty();
+    }
+
+    @Test
+    void repairedCommitCoversTheRecordsThatItsWorkerHadFetchedAtTheTear() {
+        history.markLogDamaged(List.of(0));
+        List<FetchedRecords> fetched = new ArrayList<>();
+        recorder.addInvariant(event -> {
+            if (event instanceof Event.WorkerStarted started) {
+                fetched.add(started.fetchedRecords());
+            }
+        });
+        fleet.machines().get(0).setEnabled(true);
+        runFor(20_000);
+        long offset = input.getOffsets().end();
+        long outputOffset = output.getOffsets().end();
+        var transactionLog = environment.cluster().getTransactionLog();
+        transactionLog.tearTransaction(
+                new SimulatedTransactionLog.Conflict(false, partition -> !partition.equals(output.getName())));
+        producer.appendTo(0);
+        OffsetRange range = new OffsetRange(offset, offset + 1);
+        fetched.get(0).onFetch(input.getName(), range, input.readCommitted(offset));
+        assertThat(scheduler.runUntil(() -> !output.readCommitted(outputOffset).isEmpty(), 20_000))
+                .isTrue();
+
+        // The worker's next fetch follows a lost tail.
+        fetched.get(0).onFetch(input.getName(), range, List.of());
+        runFor(20_000);
+
         assertThat(listDifferences()).isEmpty();
     }
 

@@ -87,6 +87,43 @@ class SharedOutputLossTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.HALTED)).isOne();
     }
 
+    /** The results of task 1 look like those of lost commits once its changelog is deleted. */
+    @Test
+    void tearThatSuspectedLostCommitsKeepFromARepairIsNotTakenForLostResults() {
+        startWorkers(1, 0, 2, 5_000);
+        producer.stop();
+        runFor(40_000);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        SimulatedPartition otherChangelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 1);
+        producer.appendTo(1);
+        runFor(500);
+        var transactionLog = environment.cluster().getTransactionLog();
+        transactionLog.tearTransaction(
+                new SimulatedTransactionLog.Conflict(true, partition -> !partition.equals(changelog.getName())));
+        producer.appendTo(0);
+        assertThat(scheduler.runUntil(() -> !transactionLog.hasPendingTear(), 20_000))
+                .isTrue();
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        runFor(15_000);
+
+        otherChangelog.deleteBefore(otherChangelog.getOffsets().end());
+        changelog.electLeader();
+        IntStream.range(0, OUTPUT_PARTITION_COUNT)
+                .forEach(partition -> environment
+                        .getPartition(environment.getTopics().outputs().get(0), partition)
+                        .electLeader());
+        fleet.machines().get(0).setEnabled(true);
+        runFor(20_000);
+
+        assertThat(fleet.listCopies(0))
+                .singleElement()
+                .satisfies(
+                        copy -> assertThat(copy.verdict().reason()).contains("unless they are those of another task"));
+    }
+
     @Test
     void lostRepairIsRepeatedOnlyByTheOperator() {
         startWorkers(1, 0, 1, 5_000);

@@ -2,15 +2,16 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.task.PhaseName;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyAheadTest extends LoadedFleetTestBase {
-    @Test
-    @KnownBug("copies in RESTORING")
-    void standbyThatIsOneLostCommitAheadOfAnIdleTaskHalts() {
+    /** After many lost commits, the standby's last one is beyond the end of the changelog. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void standbyThatIsAheadOfAnIdleTaskHalts(int lostCommitCount) {
         startWorkers(2, 1, 1, 10_000);
         producer.stop();
         runFor(40_000);
@@ -24,7 +25,10 @@ class StandbyAheadTest extends LoadedFleetTestBase {
         long groupEnd = environment.cluster().getOffsetLog().getEndOffset();
         var input = environment.getPartition("payments", 0);
         long inputEnd = input.getOffsets().end();
-        producer.appendToAll();
+        for (int count = 0; count < lostCommitCount; count++) {
+            producer.appendToAll();
+            runFor(500);
+        }
         runFor(40_000);
         fleet.machines().forEach(machine -> machine.setEnabled(false));
         fleet.crashAll(false);
@@ -42,5 +46,6 @@ class StandbyAheadTest extends LoadedFleetTestBase {
         assertThat(fleet.countCopies(0, PhaseName.RESTORING))
                 .as("copies in RESTORING")
                 .isZero();
+        assertThat(readLastHaltReason()).contains("has no commit there");
     }
 }

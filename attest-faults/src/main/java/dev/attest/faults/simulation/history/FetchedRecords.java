@@ -28,6 +28,12 @@ public final class FetchedRecords implements SimulatedLog.FetchListener {
         }
     }
 
+    FetchedRecords copy() {
+        FetchedRecords copy = new FetchedRecords(topics);
+        records.forEach((partition, byOffset) -> copy.records.put(partition, new TreeMap<>(byOffset)));
+        return copy;
+    }
+
     NavigableMap<Long, ConsumerRecord<byte[], byte[]>> getRecords(TopicPartition partition) {
         return records.computeIfAbsent(partition, key -> new TreeMap<>());
     }

@@ -1,0 +1,139 @@
+package dev.attest.recovery;
+
+import dev.attest.control.Agreement;
+import dev.attest.control.InputRange;
+import dev.attest.execution.HandoverState;
+import dev.attest.plan.Loss;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.InputPosition;
+import dev.attest.store.InputProgress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * A state that need not be the task's last one is complete only if the input retains every record that a later one can have
+ * had. A {@link PositionPlan} compares it with the input's present history. This class adds a loss unless the evidence
+ * excludes every other history: a former topic, deleted offsets, or a lost tail whose offsets were used again.
+ */
+record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPolicy policy) {
+    static void addLosses(DamagedLog log, int task, CommitHeader last, ResultPolicy policy) {
+        if (!policy.isMatchConfirmed() && LostCommits.mayHaveLostCommits(log, task)) {
+            StateCoverage coverage = new StateCoverage(log, task, FormerPositions.getProgress(log, task, last), policy);
+            coverage.checkUnstartedInputs();
+            TaskResults.listResults(log, task, coverage.progress).forEach(coverage::checkEarlierHistories);
+        }
+    }
+
+    /** Without a position, the state names neither the topic ID nor the offset at which a later commit has started an input. */
+    private void checkUnstartedInputs() {
+        Agreement agreement = log.getControl().getAgreement();
+        TaskImports imports = TaskImports.findImports(log, task, progress);
+        if (agreement == null || imports == null) {
+            // The results of another job are unverified anyway.
+            return;
+        }
+        for (String topic : agreement.getDefinition().topics().keySet()) {
+            if (!agreement.getDefinition().isOnlyInput(topic)
+                    || progress.positions().containsKey(topic)
+                    || topic.equals(imports.partition().topic())) {
+                continue;
+            }
+            if (!log.getTopicId(topic).equals(Reseed.getIdsBeforeHalt(log, task).apply(topic))) {
+                addPossibleLoss("its state has not started " + topic + ", which can have been recreated");
+            } else if (log.listPartitions(topic, task).stream()
+                            .anyMatch(input -> InputProbe.getOffsets(log, input).start() > 0)
+                    && (!isHeld(topic) || imports.mayHaveLostTakeover())) {
+                addPossibleLoss("its state has not started " + topic + ", and Kafka has deleted the first records");
+            }
+        }
+    }
+
+    private boolean isHeld(String name) {
+        return InputMoves.getHandover(progress, name).equals(HandoverState.HELD);
+    }
+
+    /** Checks the results after the state that precede the last run of ascending input offsets. */
+    private void checkEarlierHistories(TaskResults results) {
+        InputPosition position = progress.positions().get(results.getName());
+        if (position == null ? isHeld(results.getName()) : FormerPositions.isFormer(position)) {
+            return;
+        }
+        long offset = FormerPositions.getOffset(progress, results.getName());
+        InputPosition unread =
+                position == null || offset == 0 ? null : InputProbe.findFirstUnread(log, results.input(), position);
+        long startOffset = unread == null ? offset : Math.min(offset, unread.offset());
+        int index = results.countResultsFrom(startOffset);
+        List<RecordSummary> earlier = new ArrayList<>();
+        RecordSummary result = results.results().findRecord(index);
+        while (result != null
+                && result.inputOffset() >= startOffset
+                && !results.former().isLastResult(result)) {
+            earlier.add(result);
+            result = results.results().findRecord(++index);
+        }
+        if (result == null
+                && results.hasExpiredResults()
+                && (position == null || InputProbe.hasElectionFrom(log, results.input(), startOffset))) {
+            addPossibleLoss(results.output() + " has deleted results that can follow its state, and " + results.input()
+                    + " can have lost their records");
+        }
+        removeStateResults(earlier, LostInput.findStateOffset(log, results.input(), progress));
+        addUnmatchedResults(results, earlier);
+    }
+
+    /** Only the oldest run of {@code results}, which are newest first, can be of the history that the state has read. */
+    private static void removeStateResults(List<RecordSummary> results, long stateOffset) {
+        for (long previousOffset = -1; !results.isEmpty(); results.remove(results.size() - 1)) {
+            long offset = results.get(results.size() - 1).inputOffset();
+            if (offset <= previousOffset || offset >= stateOffset) {
+                return;
+            }
+            previousOffset = offset;
+        }
+    }
+
+    /** A result that matches the record at its offset was only repeated. */
+    private void addUnmatchedResults(TaskResults results, List<RecordSummary> candidates) {
+        if (candidates.isEmpty()) {
+            return;
+        }
+        LongSummaryStatistics offsets =
+                candidates.stream().mapToLong(RecordSummary::inputOffset).summaryStatistics();
+        Map<Long, RecordSummary> records = new HashMap<>();
+        results.inputs()
+                .readRecords(offsets.getMin(), offsets.getMax() + 1, Integer.MAX_VALUE)
+                .forEach(record -> records.put(record.inputOffset(), record));
+        LongSummaryStatistics unmatched = candidates.stream()
+                .filter(result -> {
+                    RecordSummary record = records.get(result.inputOffset());
+                    return record == null || !result.isResultOf(record, /* comparesTimestamps= */ false);
+                })
+                .mapToLong(RecordSummary::inputOffset)
+                .summaryStatistics();
+        if (unmatched.getCount() > 0) {
+            TopicPartition input = results.input();
+            log.addLoss(
+                    new Loss(
+                            Loss.Kind.INCOMPLETE_STATE,
+                            task,
+                            List.of(new InputRange(
+                                    input.topic(), input.partition(), unmatched.getMin(), unmatched.getMax() + 1)),
+                            results.output() + " has results of records that had those offsets, and that " + input
+                                    + " has lost. Reseed from a newer disk, or pass --repeat-results and send them again."
+                                    + " Pass --results-match if the state has them, or if they are another application's"),
+                    policy.mayRepeat());
+        }
+    }
+
+    private void addPossibleLoss(String finding) {
+        log.addImpliedLoss(new Loss(
+                Loss.Kind.INCOMPLETE_STATE,
+                task,
+                List.of(),
+                finding + ". So the state can lack records that lost commits had processed"));
+    }
+}
