@@ -1,0 +1,207 @@
+import com.sun.tools.attach.VirtualMachine;
+import dev.attest.harness.check.CheckSettings;
+import dev.attest.harness.check.Checker;
+import dev.attest.harness.check.WaitRecorder;
+import dev.attest.harness.cluster.ClusterAdmin;
+import dev.attest.harness.load.PaymentSource;
+import dev.attest.harness.load.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import javax.management.ObjectName;
+import javax.management.remote.JMXConnectorFactory;
+import javax.management.remote.JMXServiceURL;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.LongDeserializer;
+import org.apache.kafka.common.serialization.LongSerializer;
+
+/** The Kafka clients of {@code run_node.py}. Each prints lines that begin with a record type and an epoch time in ms. */
+public final class Probe {
+    private static final int PARTITION_COUNT = 2048;
+    private static final int PROBE_PARTITION_COUNT = 48;
+    private static final long WINDOW_MS = 5_000;
+
+    public static void main(String[] arguments) throws Exception {
+        String target = arguments[1];
+        switch (arguments[0]) {
+            case "create" -> createTopics(target, Integer.parseInt(arguments[2]));
+            case "trim-imports" -> trimImports(target, arguments[2]);
+            case "plain" -> measurePlainClients(target);
+            case "broker" -> printRequestTimes(target);
+            case "check" -> checkResults(
+                    target, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]));
+            default -> throw new IllegalArgumentException("unknown command " + arguments[0]);
+        }
+    }
+
+    /** Deletes all topics first. A {@code groupSize} of 0 leaves the replicas to Kafka; otherwise they stay in groups of brokers. */
+    private static void createTopics(String server, int groupSize) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", server, "default.api.timeout.ms", 120_000))) {
+            var names = admin.listTopics().names().get();
+            if (!names.isEmpty()) {
+                admin.deleteTopics(names).all().get();
+                Thread.sleep(15_000);
+            }
+            int brokerCount = admin.describeCluster().nodes().get().size();
+            int size = groupSize == 0 ? brokerCount : groupSize;
+            for (String name : List.of("payments", "probe")) {
+                int count = name.equals("probe") ? PROBE_PARTITION_COUNT : PARTITION_COUNT;
+                Map<Integer, List<Integer>> replicas = new HashMap<>();
+                for (int partition = 0; partition < count; partition++) {
+                    int leader = partition % brokerCount;
+                    int first = leader - leader % size;
+                    replicas.put(partition, IntStream.range(0, 3).mapToObj(step -> first + (leader + step) % size).toList());
+                }
+                admin.createTopics(List.of(groupSize == 0 ? new NewTopic(name, count, (short) 3) : new NewTopic(name, replicas)))
+                        .all()
+                        .get();
+                ClusterAdmin.waitForLeaders(admin, name, count);
+            }
+            ClusterAdmin.createAlignedTopic(admin, "merchant-totals", "payments");
+        }
+    }
+
+    /** Deletes the import records that the workers have committed, so that the brokers' disks hold the changelog. */
+    private static void trimImports(String server, String applicationId) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", server))) {
+            while (true) {
+                Thread.sleep(10_000);
+                Map<TopicPartition, RecordsToDelete> deletions = new HashMap<>();
+                Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
+                admin.listConsumerGroupOffsets(applicationId).partitionsToOffsetAndMetadata().get().forEach((partition, offset) -> {
+                    if (partition.topic().endsWith("-import")) {
+                        deletions.put(partition, RecordsToDelete.beforeOffset(offset.offset()));
+                        ends.put(partition, OffsetSpec.latest());
+                    }
+                });
+                admin.deleteRecords(deletions);
+                long applied = deletions.values().stream().mapToLong(RecordsToDelete::beforeOffset).sum();
+                long sent = admin.listOffsets(ends).all().get().values().stream().mapToLong(end -> end.offset()).sum();
+                System.out.println("IMPORT " + System.currentTimeMillis() + " " + applied + " " + sent);
+            }
+        }
+    }
+
+    /** Prints R, the time of one replicated append, and the time until a transaction of one record is visible. */
+    private static void measurePlainClients(String server) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", server, "linger.ms", 0, "retry.backoff.ms", 10);
+        for (int index = 0; index < 12; index++) {
+            int partition = index;
+            new Thread(() -> {
+                Map<String, Object> transactional = new HashMap<>(settings);
+                transactional.put("transactional.id", UUID.randomUUID().toString());
+                var producer = new KafkaProducer<>(transactional, new LongSerializer(), new LongSerializer());
+                producer.initTransactions();
+                while (true) {
+                    producer.beginTransaction();
+                    producer.send(new ProducerRecord<>("probe", partition, 1L, System.currentTimeMillis()));
+                    producer.commitTransaction();
+                    sleep(2_000);
+                }
+            }).start();
+        }
+        new Thread(() -> {
+            var producer = new KafkaProducer<>(settings, new LongSerializer(), new LongSerializer());
+            for (int index = 0; ; index++) {
+                long startMs = System.currentTimeMillis();
+                producer.send(new ProducerRecord<>("probe", index % PROBE_PARTITION_COUNT, 0L, 0L));
+                producer.flush();
+                System.out.println("R " + startMs + " " + (System.currentTimeMillis() - startMs));
+                sleep(60);
+            }
+        }).start();
+        var consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", server, "isolation.level", "read_committed"),
+                new LongDeserializer(),
+                new LongDeserializer());
+        consumer.assign(IntStream.range(0, 12).mapToObj(index -> new TopicPartition("probe", index)).toList());
+        while (true) {
+            for (var record : consumer.poll(Duration.ofSeconds(1))) {
+                if (record.key() == 1) {
+                    System.out.println("TXN " + record.value() + " " + (System.currentTimeMillis() - record.value()));
+                }
+            }
+        }
+    }
+
+    /** Prints the count and the summed times of each request type of the local broker with {@code processId}. */
+    private static void printRequestTimes(String processId) throws Exception {
+        var url = new JMXServiceURL(VirtualMachine.attach(processId).startLocalManagementAgent());
+        var connection = JMXConnectorFactory.connect(url).getMBeanServerConnection();
+        String prefix = "kafka.network:type=RequestMetrics,name=";
+        var totals = connection.queryNames(new ObjectName(prefix + "TotalTimeMs,request=*"), null);
+        while (true) {
+            long nowMs = System.currentTimeMillis();
+            for (ObjectName total : totals) {
+                long count = (Long) connection.getAttribute(total, "Count");
+                if (count > 0) {
+                    String request = total.getKeyProperty("request");
+                    List<String> fields = new ArrayList<>(List.of("REQUEST " + nowMs, request, "" + count));
+                    for (String part : List.of("RequestQueue", "Local", "Remote", "ResponseQueue", "ResponseSend")) {
+                        var name = new ObjectName(prefix + part + "TimeMs,request=" + request);
+                        fields.add("" + Math.round(count * (Double) connection.getAttribute(name, "Mean")));
+                    }
+                    System.out.println(String.join(" ", fields));
+                }
+            }
+            sleep(10_000 - System.currentTimeMillis() % 10_000);
+        }
+    }
+
+    /** Checks every result of one shard until SIGTERM. Prints the waits of each window once its inputs all have results. */
+    private static void checkResults(String server, int shard, int shardCount, long importedCount) {
+        PaymentSource imported = new PaymentSource(Workload.DEFAULT.withSeed(1).withMerchants(9_000_000, 0.8));
+        Checker checker = Checker.start(new CheckSettings(server, "payments", "merchant-totals")
+                .setReaderCount(2)
+                .setPartitionFilter(partition -> partition % shardCount == shard)
+                .setPreloadedIds((merchant, id) -> importedCount > 0 && imported.containsPayment(importedCount, merchant, id)));
+        WaitRecorder waits = checker.startRecordingWaits(WaitRecorder.Origin.INPUT_VISIBLE);
+        long firstMs = System.currentTimeMillis() / WINDOW_MS * WINDOW_MS;
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            System.out.println("REPORT 0 " + checker.checkAllInputs(Duration.ofSeconds(30)));
+            for (long startMs = firstMs; startMs < System.currentTimeMillis(); startMs += WINDOW_MS) {
+                printWindow(waits, startMs, shard, shardCount);
+            }
+        }));
+        // A later line replaces the earlier one of its window, so results that came late are counted in the end.
+        for (long startMs = firstMs; ; startMs += WINDOW_MS) {
+            sleep(startMs + 4 * WINDOW_MS - System.currentTimeMillis());
+            printWindow(waits, startMs, shard, shardCount);
+            System.out.println("PROGRESS " + startMs + " " + checker.getReport());
+        }
+    }
+
+    private static void printWindow(WaitRecorder waits, long startMs, int shard, int shardCount) {
+        var summary = waits.summarize(startMs, startMs + WINDOW_MS);
+        if (summary.recordCount() == 0) {
+            return;
+        }
+        StringBuilder text = new StringBuilder("WAITS " + startMs + " " + summary.recordCount());
+        for (double percentile : new double[] {10, 30, 50, 70, 90, 95, 98, 99, 99.5, 99.9, 100}) {
+            text.append(' ').append(waits.getPercentileMs(startMs, startMs + WINDOW_MS, percentile));
+        }
+        for (long secondMs = startMs; secondMs < startMs + WINDOW_MS; secondMs += 1000) {
+            var maxima = waits.getMaxMsByPartition(secondMs, secondMs + 1000);
+            text.append("\nMAXIMA ").append(secondMs);
+            for (int partition = shard; partition < PARTITION_COUNT; partition += shardCount) {
+                text.append(' ').append(maxima.getOrDefault(partition, -1L));
+            }
+        }
+        System.out.println(text);
+    }
+
+    private static void sleep(long durationMs) {
+        java.util.concurrent.locks.LockSupport.parkNanos(durationMs * 1_000_000);
+    }
+}
