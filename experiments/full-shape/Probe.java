@@ -163,7 +163,6 @@ public final class Probe {
     private static void checkResults(String server, int shard, int shardCount, long importedCount) {
         PaymentSource imported = new PaymentSource(Workload.DEFAULT.withSeed(1).withMerchants(9_000_000, 0.8));
         Checker checker = Checker.start(new CheckSettings(server, "payments", "merchant-totals")
-                .setReaderCount(2)
                 .setPartitionFilter(partition -> partition % shardCount == shard)
                 .setPreloadedIds((merchant, id) -> importedCount > 0 && imported.containsPayment(importedCount, merchant, id)));
         WaitRecorder waits = checker.startRecordingWaits(WaitRecorder.Origin.INPUT_VISIBLE);

@@ -86,6 +86,8 @@ def sample_machine(get_process_id):
         sample = {"cpu": [int(field) for field in read_file("/proc/stat").split()[1:9]]}
         disks = [line.split() for line in read_file("/proc/diskstats").splitlines() if re.search(r" (vd|sd)[a-z] ", line)]
         sample["disk"] = [sum(int(row[column]) for row in disks) for column in (5, 9, 12)]
+        interfaces = [line.split() for line in read_file("/proc/net/dev").splitlines()[2:]]
+        sample["sent_bytes"] = max(int(row[9]) for row in interfaces if row[0] != "lo:")
         try:
             process_id = get_process_id()
             sample["process"] = [process_id, sum(map(int, read_file(f"/proc/{process_id}/stat").split()[13:15]))]
@@ -127,8 +129,10 @@ class Worker:
         config = f"{options.output_directory}/worker{self.slot}.properties"
         with open(config, "w") as file:
             file.write("".join(f"{setting}\n" for setting in settings if setting[0] != "-"))
-        java_options = ["-Dorg.slf4j.simpleLogger.log.dev.attest.commit.CommitTrace=debug"]
-        java_options += [setting for setting in settings if setting[0] == "-"]
+        java_options = [setting for setting in settings if setting[0] == "-"]
+        # The trace polls the brokers for markers, so only a sample of the workers has it.
+        if self.slot == 0 and self.number % 7 == 0:
+            java_options.append("-Dorg.slf4j.simpleLogger.log.dev.attest.commit.CommitTrace=debug")
         write_record(event="start", worker=self.number)
         self.process = start_process(
             f"worker{self.number}",
