@@ -278,8 +278,9 @@ final class PositionPlan {
         // The results can name the offsets of a former topic, so a repeated command must not compare them.
         isMoved |= !isUncertain;
         TopicPartition input = InputNames.parseName(topic, partition);
-        // A restore has no reason to expect another outcome of the same replay.
-        rewind = policy.mayRepeat() || log.isRestore() ? null : Rewind.findReplayStart(log, input, progress);
+        // Only the operator knows whether a setting has changed, so that the same replay can have another outcome.
+        Rewind start = policy.mayRepeat() ? null : Rewind.findReplayStart(log, input, progress);
+        rewind = log.isNamedAction() ? start : null;
         if (rewind != null) {
             progress = rewind.getProgress();
             return;
@@ -294,7 +295,7 @@ final class PositionPlan {
                 "its replay of " + topic + " " + ReplayExpectation.HALT_PHRASE
                         + (policy.mayRepeat()
                                 ? ""
-                                : log.isRestore()
+                                : start != null
                                         ? ". If the workers' window or partitioner was wrong, correct it and run 'attest recover resume', which repeats the replay"
                                         : ", and Kafka no longer has the records to repeat it. Reseed from a newer disk, or pass"
                                                 + " --repeat-results to accept the replayed state"));

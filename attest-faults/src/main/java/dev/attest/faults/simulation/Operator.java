@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
 import dev.attest.faults.simulation.history.History;
@@ -44,7 +45,6 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         Collections.shuffle(disks, new Random(environment.drawSeed()));
         tryCommandsOutOfOrder(disks);
         recoverDisks(disks);
-        acceptDifferingReplays();
         if (isMirror) {
             IntStream.range(0, environment.scenario().taskCount()).forEach(this::setPositions);
         }
@@ -60,6 +60,7 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
 
     /** Has no snapshot that this workload or cluster can use, so follows the advice to restore with an empty list. */
     private void resumeTasks() {
+        repeatDifferingReplays();
         try {
             runCommand("resume", StateDisk.createEmpty(0), Recovery::resumeTasks);
         } catch (RefusalException e) {
@@ -74,31 +75,33 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
         }
     }
 
-    /** An input can replace a lost payment by one with the same ID, which gets another result. Nothing else excuses a differing replay. */
-    private void acceptDifferingReplays() {
-        DamageProfile profile = environment.scenario().damage();
-        if (profile == null
-                || !profile.hasDamage(damage -> damage.target() == Damage.Target.INPUT
-                        && (damage.operation() == Damage.Operation.TRUNCATE
-                                || damage.operation() == Damage.Operation.DELETE))) {
-            return;
-        }
-        Map<Integer, ControlRecord.Halt> halts = environment.readHalts();
-        List<Integer> tasks = halts.entrySet().stream()
+    /** Follows the advice of a differing replay's plan, as after the correction of a setting. */
+    private void repeatDifferingReplays() {
+        List<Integer> tasks = environment.readHalts().entrySet().stream()
                 .filter(halt -> halt.getValue().cause() instanceof HaltCause.DifferingReplay)
                 .map(Map.Entry::getKey)
                 .toList();
-        if (!tasks.isEmpty()) {
-            runCommand(
-                    "resume --repeat-results",
-                    StateDisk.createEmpty(0),
-                    recovery -> recovery.apply(log -> Resume.clearHalts(
-                            log,
-                            log.selectHalted(List.of()).stream()
-                                    .filter(tasks::contains)
-                                    .toList(),
-                            new ResultPolicy(true, false, false))));
+        if (tasks.isEmpty() || mayReplayDiffer()) {
+            return;
         }
+        runCommand(
+                "resume a differing replay",
+                StateDisk.createEmpty(0),
+                recovery -> recovery.apply(log -> Resume.clearHalts(
+                        log,
+                        log.selectHalted(List.of()).stream()
+                                .filter(tasks::contains)
+                                .toList(),
+                        ResultPolicy.EXACT)));
+    }
+
+    /** An input can replace a lost payment by one with the same ID, which gets another result. Nothing else excuses a differing replay. */
+    private boolean mayReplayDiffer() {
+        DamageProfile profile = environment.scenario().damage();
+        return profile != null
+                && profile.hasDamage(damage -> damage.target() == Damage.Target.INPUT
+                        && (damage.operation() == Damage.Operation.TRUNCATE
+                                || damage.operation() == Damage.Operation.DELETE));
     }
 
     /** Accepts one plan at a time, and only after the command has run on every disk. */
@@ -183,6 +186,12 @@ record Operator(Environment environment, Fleet fleet, History history, ResultOra
             try {
                 isComplete = runProcess(name, disk, acceptedHashes, command);
             } catch (AcceptanceRequiredException e) {
+                if (!name.equals("restore")
+                        && !mayReplayDiffer()
+                        && e.getPlan().losses().stream()
+                                .anyMatch(loss -> loss.description().contains(ReplayExpectation.HALT_PHRASE))) {
+                    throw new IllegalStateException("a replay differs although no input has lost records", e);
+                }
                 if (!acceptedHashes.add(e.getPlan().computeHash()) || acceptedHashes.size() > MAX_ACCEPTANCE_COUNT) {
                     throw new IllegalStateException(
                             name + " still fails after " + acceptedHashes.size() + " acceptances", e);

@@ -545,6 +545,24 @@ class RecoveryPlanTest extends PlanTestBase {
     }
 
     @Test
+    void differingReplayIsAcceptedInsteadOfRepeated() {
+        importTotal(1_000);
+        runWorker();
+        processPayment("first", 1);
+        environment.getPartition(getImportTopic(), 0).loseTail(0);
+        changelog.truncateTo(keptEndOffset);
+        machine.replaceDisk(StateDisk.createEmpty(2));
+        acceptEveryPlan(Recovery::resumeTasks);
+        runUntilHalt(HaltCause.DifferingReplay.class);
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .singleElement()
+                .satisfies(loss -> assertThat(loss.description()).contains("run 'attest recover resume'"));
+
+        assertNextTotal(101);
+    }
+
+    @Test
     void reseedOfTheLoggedStateKeepsTheEvidenceOfLostCommits() {
         StateDisk older = machine.getDisk().copy(2);
         processPayment("lost", 1);
