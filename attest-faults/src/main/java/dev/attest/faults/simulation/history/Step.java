@@ -43,6 +43,10 @@ public final class Step {
         return lineage;
     }
 
+    public @Nullable Step getParent() {
+        return parent;
+    }
+
     public CommitPoint getCommit() {
         return commit;
     }

@@ -208,6 +208,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         final Map<TopicPartition, Set<Content>> storedContents = new HashMap<>();
 
         final Set<Step> lineageSteps = new HashSet<>();
+        final Map<Step, Boolean> acceptedGapsByWriter = new HashMap<>();
 
         /** The step that has put each input into the state. */
         final Map<ConsumerRecord<byte[], byte[]>, Step> steps = new HashMap<>();
@@ -369,13 +370,38 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                     .orElse(Acceptances.NEVER);
             boolean isRepeated = repeatTimeMs != Acceptances.NEVER;
             if (!isRepeatAccepted(task, inputs, isRepeated ? repeatTimeMs : scheduler.getMonotonicMs())
-                    && !isAccepted(Deviation.Kind.LOST_INPUT, task, inputs)) {
+                    && !isAccepted(Deviation.Kind.LOST_INPUT, task, inputs)
+                    && (isRepeated || !isReplayedWithoutAcceptedInput(task, record, inputs))) {
                 differences.add(new Difference(
                         task,
                         isRepeated,
                         (isRepeated ? "an input has two different results: " : "the state does not imply a result: ")
                                 + describeRecord(record) + ", " + describeContent(content)));
             }
+        }
+
+        /**
+         * Returns whether the state has replayed the {@code inputs} of {@code record}, and lacks earlier input of its writer, all
+         * of which was accepted as lost. Its values then differ from the written ones by that input.
+         */
+        private boolean isReplayedWithoutAcceptedInput(
+                int task, ConsumerRecord<byte[], byte[]> record, List<ConsumerRecord<byte[], byte[]>> inputs) {
+            Step writer = writingSteps.get(record);
+            return writer != null
+                    && !inputs.isEmpty()
+                    && steps.keySet().containsAll(inputs)
+                    && acceptedGapsByWriter.computeIfAbsent(writer, key -> lacksOnlyAcceptedInput(task, writer));
+        }
+
+        private boolean lacksOnlyAcceptedInput(int task, Step writer) {
+            List<ConsumerRecord<byte[], byte[]>> missing = Stream.iterate(
+                            writer, step -> step != null && !lineageSteps.contains(step), Step::getParent)
+                    .flatMap(step -> step.listInputs().stream())
+                    .map(ResultOracle.this::getOriginal)
+                    .filter(input -> !steps.containsKey(input))
+                    .toList();
+            return !missing.isEmpty()
+                    && missing.stream().allMatch(input -> isAccepted(Deviation.Kind.LOST_INPUT, task, List.of(input)));
         }
 
         /** The last copies of the results must be in order, so that readers end with the current totals, unless they are of a state whose loss was accepted. */
