@@ -32,6 +32,19 @@ final class ControlRestoration {
         }
     }
 
+    /** Restores the level of the last commits if the control topic has lost only its record of that level. */
+    static void restoreLostLevel(DamagedLog log) {
+        FeatureLevel level = log.getControl().getFeatureLevel();
+        List<CommitHeader> later = IntStream.range(
+                        0, level == FeatureLevel.LATEST ? 0 : log.getSource().getPartitionCount())
+                .mapToObj(log::findLastCommit)
+                .filter(last -> last != null && ControlAttributes.getLevelNumber(last) > level.getNumber())
+                .toList();
+        if (!later.isEmpty()) {
+            restoreFeatureLevel(log, later);
+        }
+    }
+
     /** The level must never decrease. A leader heartbeat of version 2 would outrank every later one of version 1. */
     private static void restoreFeatureLevel(DamagedLog log, List<CommitHeader> lastCommits) {
         int number = IntStream.concat(

@@ -230,6 +230,7 @@ public final class Recovery {
         }
         runOnHalted(isSelected, CompleteTransaction::endHangingTransactions);
         runDefaultAction(Repin::replaceIdentity);
+        runDefaultAction(ControlRestoration::restoreLostLevel);
     }
 
     /** Returns the selected tasks that are halted afterwards. Running workers halt the damaged ones themselves. */

@@ -71,10 +71,9 @@ final class ReplayPlanner {
             HandoverState handover = InputMoves.getHandover(progress, task.getName());
             ReplayExpectation expectation = ReplayExpectation.fromProgress(progress, task.getName());
             long offset = FormerPositions.getOffset(progress, task.getName());
-            // A held input has no attribute in a task's first commit, and an expectation would defer its handover.
-            boolean isHeld =
-                    !progress.positions().containsKey(task.getName()) && imports.mayHaveTakenOver(task.getName());
-            if (expectation != null || (!isHeld && handover.isFinal() && offset >= handover.endOffset())) {
+            // An input without a position can be held, and an expectation would defer its handover.
+            boolean hasPosition = progress.positions().containsKey(task.getName());
+            if (expectation != null || (hasPosition && handover.isFinal() && offset >= handover.endOffset())) {
                 expectations.put(task, expectation != null ? expectation : ReplayExpectation.createEmpty(offset, true));
             }
         }

@@ -253,7 +253,10 @@ public final class Reseed {
                 || (last != null
                         && noted != null
                         && source.hash().equals(noted.hash())
-                        && hasEqualProgress(progress, last.progress()));
+                        // The note precedes the reseed's commit, which an interruption can have prevented.
+                        && hasEqualProgress(progress, last.progress())
+                        && (newest.getStateDigest() == CommitHeader.NO_DIGEST
+                                || newest.getStateDigest() == last.getStateDigest()));
         if (!isAtLastCommit
                 && !policy.mayRepeat()
                 && !copies.isBackup()

@@ -51,10 +51,11 @@ public final class SetAside {
                 Reseed.haltAfterLostTail(log, inspector, partition);
             }
             InputPosition lostImport = mayRepeatResults ? null : findOnlyCopyOfImport(log, inspector, partition);
-            // The default recovery has offered such a copy to the reseed.
+            // The default recovery has offered such a copy to the reseed, which only a halted task can have.
             if (lostImport != null
                     && !log.isNamedAction()
-                    && log.getRecovery(partition).lostImports().contains(lostImport)
+                    && (log.findCause(partition) == null
+                            || log.getRecovery(partition).lostImports().contains(lostImport))
                     && (isReplaceable(log, partition) || isDamaged(inspector, partition))) {
                 log.addLoss(
                         Loss.Kind.MISSING_IMPORTS,

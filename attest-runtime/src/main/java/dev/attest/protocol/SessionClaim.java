@@ -88,6 +88,10 @@ public final class SessionClaim {
         return trace;
     }
 
+    OwnershipContext getContext() {
+        return context;
+    }
+
     public Session getSession() {
         return session;
     }

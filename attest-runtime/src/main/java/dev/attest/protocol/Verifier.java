@@ -35,6 +35,7 @@ public final class Verifier {
     private final EvidenceVerification evidence;
     private final Scheduling scheduling;
     private final WriterFence writerFence;
+    private final LevelRestoration level;
     private final long topicCheckTicket;
     private final Request<OffsetRange> offsets;
     private final long initialAppliedCount;
@@ -73,6 +74,7 @@ public final class Verifier {
         changelog = follower.getChangelog();
         scheduling = changelog.scheduling();
         writerFence = new WriterFence(claim, changelog);
+        level = new LevelRestoration(claim.getContext(), scheduling);
         topicCheckTicket = monitor.requestCheck();
         offsets = changelog.requestOffsets();
         lastProgressMs = scheduling.getNowMs();
@@ -164,6 +166,10 @@ public final class Verifier {
         }
         if (needsStateFlag()) {
             waitFor("the transaction coordinator to store the state flag");
+            return null;
+        }
+        if (!level.pollLevel(follower.getCopy().getLastCommit())) {
+            waitFor("the feature level of its last commit");
             return null;
         }
         claim.getTrace().recordStep(AcquisitionTrace.Step.TOPICS_CHECKED);

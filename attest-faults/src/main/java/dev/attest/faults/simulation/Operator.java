@@ -1,8 +1,7 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.execution.ReplayExpectation;
-import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
+import dev.attest.execution.ReplayExpectation;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.oracle.ResultOracle;

@@ -2,8 +2,12 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlAttributes;
+import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
 import dev.attest.control.HaltNote;
+import dev.attest.control.RecoveryState;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.Loss;
 import dev.attest.recovery.ChangelogSource;
@@ -11,15 +15,22 @@ import dev.attest.recovery.Recovery;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommittedRecord;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.commit.MetadataCommits;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A plan takes missing evidence for no proof. */
 class IncompleteEvidenceTest extends PlanTestBase {
@@ -53,11 +64,14 @@ class IncompleteEvidenceTest extends PlanTestBase {
                 .contains(Loss.Kind.REPEATED_RESULTS);
     }
 
-    @Test
-    void forkWithEqualPositionsDoesNotReplaceTheDisk() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forkWithEqualPositionsDoesNotReplaceTheDisk(boolean wasReseedInterrupted) {
         processPayment("forked", 1);
         List<CommittedRecord> commits = new ArrayList<>();
+        UUID changelogId;
         try (ChangelogSource source = createProcess().openChangelog()) {
+            changelogId = source.getIdentity(0).changelogTopicId();
             source.readCommits(0, 0, 0, commits::add);
         }
         CommittedRecord last = commits.get(commits.size() - 1);
@@ -75,6 +89,20 @@ class IncompleteEvidenceTest extends PlanTestBase {
                         .cluster()
                         .append(new ProducerRecord<>(changelog.getName().topic(), 0, null, part)));
         publishHaltForLostCommits();
+        if (wasReseedInterrupted) {
+            ControlRecord.Halt halt = readPublishedHalt();
+            var source = new RecoveryState.StateSource(
+                    header.sequence(),
+                    header.hash().toString(),
+                    changelogId,
+                    header.claimOffset(),
+                    header.rebuildStart().sequence(),
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    Optional.empty(),
+                    Optional.empty());
+            publishHalt(halt.withRecovery(halt.recovery().withStateSource(source)));
+        }
 
         recoverDisk();
         acceptEveryPlan(Recovery::resumeTasks);
@@ -94,6 +122,64 @@ class IncompleteEvidenceTest extends PlanTestBase {
         acceptEveryPlan(Recovery::resumeTasks);
 
         assertNextTotal(101);
+    }
+
+    @Test
+    void taskRunsAtTheLevelOfItsLastCommit() {
+        deleteLevelRecord();
+
+        processPayment("next", 1);
+
+        assertThat(ControlAttributes.getLevelNumber(readDiskCommit())).isEqualTo(FeatureLevel.LATEST.getNumber());
+    }
+
+    @Test
+    void recoveryRestoresTheLevelOfTheLastCommits() {
+        SimulatedPartition control = deleteLevelRecord();
+
+        acceptEveryPlan(Recovery::resumeTasks);
+
+        assertThat(control.readCommitted(0))
+                .filteredOn(record -> record.value() != null)
+                .extracting(record -> ControlCodec.decodeValue(record.value()))
+                .contains(new ControlRecord.Level(FeatureLevel.LATEST));
+    }
+
+    @Test
+    void copyWithLostImportsOfARunningTaskIsSetAsideAfterAnAcceptance() {
+        importTotal(1);
+        runWorker();
+        StateDisk missed = machine.getDisk().copy(2);
+        environment.getPartition(getImportTopic(), 0).truncateTo(0);
+        changelog.truncateTo(keptEndOffset);
+        machine.replaceDisk(StateDisk.createEmpty(3));
+        publishHaltForLostCommits();
+        acceptEveryPlan(Recovery::resumeTasks);
+        processPayment("later", 10);
+        machine.replaceDisk(missed);
+
+        assertThat(acceptEveryPlan(recovery ->
+                        assertThat(recovery.recoverDisk(StateDisk.DIRECTORY)).isTrue()))
+                .extracting(Loss::kind)
+                .contains(Loss.Kind.MISSING_IMPORTS);
+    }
+
+    /** The hold keeps the coordinator from raising the level. */
+    private SimulatedPartition deleteLevelRecord() {
+        SimulatedPartition control =
+                environment.cluster().getPartition(environment.getTopics().getControl());
+        control.deleteBefore(control.readCommitted(0).stream()
+                        .filter(record -> record.value() != null
+                                && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Level)
+                        .mapToLong(ConsumerRecord::offset)
+                        .max()
+                        .orElseThrow()
+                + 1);
+        ControlWriter writer = new ControlWriter(environment.cluster().connect(), control.getName());
+        var unusedLevel = writer.append(new ControlRecord.Level(FeatureLevel.MINIMUM));
+        var unusedHold = writer.append(new ControlRecord.LevelHold());
+        runFor(1_000);
+        return control;
     }
 
     private void publishHaltForLostCommits() {

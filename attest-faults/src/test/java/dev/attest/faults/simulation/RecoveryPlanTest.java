@@ -615,12 +615,15 @@ class RecoveryPlanTest extends PlanTestBase {
                 .isEqualTo(changelog.getOffsets().end());
     }
 
-    @Test
-    void stateBeforeAnUnreadTakeoverGetsNoExpectation() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inputWithoutAPositionGetsNoExpectation(boolean hasUnreadTakeover) {
         commitProgress(progress -> InputProgress.INITIAL);
         recreateTopic(output.getName().topic());
         importTotal(1);
-        appendFinalHandover(0, 0);
+        if (hasUnreadTakeover) {
+            appendFinalHandover(0, 0);
+        }
         publishHalt(new ControlRecord.Halt(0, "a worker's finding").withNotes(Set.of(HaltNote.DIVERGED)));
 
         acceptEveryPlan(Recovery::resumeTasks);
