@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * @param inOutput describes a result of such a commit
  * @param inGroup describes such a commit in the consumer group
  * @param isConclusive whether a null {@code inOutput} proves that the outputs have no such result. The search of a shared
- *     output proves nothing, because it needs the other tasks' changelogs, which their owners truncate
+ *     output does so only if results name their input. Otherwise it needs the other tasks' changelogs, which their owners truncate
  */
 record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean isConclusive) {
     static LostCommits findEvidence(DamagedLog log, int partition) {
@@ -115,7 +115,11 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
                 searchedTopics.add(name.topic());
             }
         }
-        check.startSharedSearch(scope.join(), listSharedTopics(source, control, description));
+        List<String> sharedTopics = listSharedTopics(source, control, description);
+        check.startSharedSearch(scope.join(), sharedTopics);
+        if (scope.join().inputs() != null) {
+            searchedTopics.addAll(sharedTopics);
+        }
         reader.waitWhileAdvancing(scheduling, check::pollSearches);
         var groupOffsets =
                 scheduling.waitForResult("the consumer group's offsets", log.fetchPublishedOffsets(candidates));
@@ -213,7 +217,7 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
                         > (last == null ? 0 : 1);
     }
 
-    static boolean hasLaterElection(DamagedLog log, int task) {
+    private static boolean hasLaterElection(DamagedLog log, int task) {
         CommitPoint last = log.getSource().findLastCommitPoint(task, 0);
         long commitOffset = last == null ? 0 : last.offset();
         TopicPartition changelog = new TopicPartition(log.getTopics().getChangelog(), task);
@@ -242,9 +246,16 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
                                 || !log.findLostResults(partition).isEmpty()));
     }
 
-    /** Precedes an operator's commit or repair, which supersedes the evidence for {@link #mayHaveLostCommits}. */
+    /** Precedes an operator's commit, which supersedes the evidence for {@link #mayHaveLostCommits}. */
     static void preserveEvidence(DamagedLog log, int partition) {
         if (mayHaveLostCommits(log, partition)) {
+            log.updateNotes(partition, Set.of(HaltNote.DIVERGED), Set.of());
+        }
+    }
+
+    /** Precedes the repair of a tear, whose commit hides an election after the torn one. It keeps all other evidence. */
+    static void preserveElection(DamagedLog log, int partition) {
+        if (hasLaterElection(log, partition) && !findEvidence(log, partition).isConclusive()) {
             log.updateNotes(partition, Set.of(HaltNote.DIVERGED), Set.of());
         }
     }

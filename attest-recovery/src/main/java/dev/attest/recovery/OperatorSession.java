@@ -141,10 +141,7 @@ final class OperatorSession implements AutoCloseable {
             }
             tear = LostRepair.removeRepairedOutputs(log, tear);
         }
-        // Without an election, the tear itself explains a later commit in the consumer group.
-        if (LostCommits.hasLaterElection(log, partition)) {
-            LostCommits.preserveEvidence(log, partition);
-        }
+        LostCommits.preserveElection(log, partition);
         // A receipt whose record is lost is not replaced, because it is the evidence of that loss.
         WriteReceipt.Origin origin =
                 tear.needsReceipt() ? LostCommits.findReceiptOrigin(log, partition, passed.getOffset()) : null;

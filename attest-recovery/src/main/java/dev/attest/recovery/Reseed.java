@@ -251,6 +251,9 @@ public final class Reseed {
                 isAtLastCommit && noted != null ? noted : StateOrder.describeSource(newest, copy.identity());
         boolean hasLoggedState = isAtLastCommit
                 || (last != null
+                        && log.hasNote(partition, HaltNote.RESEEDED)
+                        && StateOrder.hasEqualContent(newest, progress, last))
+                || (last != null
                         && noted != null
                         && source.hash().equals(noted.hash())
                         // The note precedes the reseed's commit, which an interruption can have prevented.

@@ -58,15 +58,19 @@ final class StateOrder {
         partition = diskIdentity.partition();
         this.disk = disk;
         diskSource = describeSource(diskCommit, diskIdentity);
-        hasEqualContent = last.getStateDigest() != CommitHeader.NO_DIGEST
-                && last.getStateDigest() == diskCommit.getStateDigest()
-                && last.progress().withFields(disk.fields()).equals(disk);
+        hasEqualContent = hasEqualContent(diskCommit, disk, last);
         logged = FormerPositions.getProgress(log, partition, last);
         loggedSource = Objects.requireNonNullElse(
                 log.findStateSource(partition),
                 describeSource(last, log.getSource().getIdentity(partition)));
         hasEqualProgress = disk.streamTimeMs() == logged.streamTimeMs()
                 && diskSource.offsets().equals(loggedSource.offsets());
+    }
+
+    static boolean hasEqualContent(CommitHeader diskCommit, InputProgress disk, CommitHeader last) {
+        return last.getStateDigest() != CommitHeader.NO_DIGEST
+                && last.getStateDigest() == diskCommit.getStateDigest()
+                && last.progress().withFields(disk.fields()).equals(disk);
     }
 
     static StateSource describeSource(CommitHeader commit, TaskIdentity identity) {

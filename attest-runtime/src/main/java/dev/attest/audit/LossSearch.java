@@ -229,7 +229,7 @@ final class LossSearch {
         if (isDeleted
                 && !hasLostDecision(transaction)
                 && (lossEnd < 0 || span.epochEnd() > logStart)
-                && ((!requiresProof && transaction.getAuditedEpochs() == null)
+                && ((!requiresProof && lossEnd < 0 && transaction.getAuditedEpochs() == null)
                         || !intactProducers.isEmpty()
                         || (span.endOffset() <= span.epochEnd() && span.epochEnd() > logStart))) {
             return addIntactProducer(transaction, span);

@@ -125,6 +125,23 @@ class IncompleteEvidenceTest extends PlanTestBase {
     }
 
     @Test
+    void disksWithEqualContentDoNotReplaceEachOther() {
+        StateDisk first = machine.getDisk().copy(2);
+        commitProgress(progress -> progress);
+        runWorker();
+        StateDisk second = machine.getDisk().copy(3);
+        deleteChangelogRecords();
+        machine.replaceDisk(first);
+        recoverDisk();
+        long endOffset = changelog.getOffsets().end();
+
+        machine.replaceDisk(second);
+        recoverDisk();
+
+        assertThat(changelog.getOffsets().end()).isEqualTo(endOffset);
+    }
+
+    @Test
     void taskRunsAtTheLevelOfItsLastCommit() {
         deleteLevelRecord();
 

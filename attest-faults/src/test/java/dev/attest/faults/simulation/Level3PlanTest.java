@@ -26,4 +26,29 @@ class Level3PlanTest extends PlanTestBase {
                 .extracting(Loss::kind)
                 .contains(Loss.Kind.MISSING_RESULTS);
     }
+
+    @Test
+    void lostResultsWhoseSearchStartsBelowTheLogStartAreInThePrintedRange() {
+        recreateTopic(output.getName().topic());
+        output = environment.getPartition(output.getName().topic(), 0);
+        acceptEveryPlan(Recovery::resumeTasks);
+        processPayment("expired", 1);
+        output.deleteBefore(output.getOffsets().end());
+        processPayment("kept", 1);
+        long inputOffset = environment.getPartition(input, 0).getOffsets().end();
+        long outputOffset = output.getOffsets().end();
+        machine.setEnabled(true);
+        // The first transaction of each producer has the search offset 0.
+        for (int index = 0; index < 6; index++) {
+            runFor(5_000);
+            appendPayment("lost-" + index, 1);
+        }
+        stopWorker();
+        output.truncateTo(outputOffset);
+        environment.getPartition(input, 0).truncateTo(inputOffset);
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .flatExtracting(Loss::inputs)
+                .anyMatch(range -> range.startOffset() <= inputOffset && range.endOffset() >= inputOffset + 6);
+    }
 }

@@ -38,6 +38,7 @@ class TornTransactionTest extends LoadedFleetTestBase {
     private static final Pattern SOURCE = Pattern.compile("\"partition\":(\\d+),\"offset\":(\\d+)");
 
     private int taskCount = 1;
+    private boolean isLibraryJob;
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})
@@ -482,6 +483,7 @@ class TornTransactionTest extends LoadedFleetTestBase {
                 .append(new ControlRecord.Halt(0, "a worker's finding"));
         runFor(1_000);
 
+        isLibraryJob = true;
         runAction(log -> CompleteTransaction.commitRemainders(log, List.of(0)));
 
         assertThatThrownBy(() -> runAction(TornTransactionTest::resumeTask))
@@ -553,13 +555,12 @@ class TornTransactionTest extends LoadedFleetTestBase {
 
     private void runAction(Consumer<DamagedLog> action) {
         History history = new History(environment.workload(), taskCount);
-        assertThat(new RecoverProcess(
-                                environment,
-                                fleet,
-                                history,
-                                fleet.machines().get(0).getDisk())
-                        .runAction(action))
-                .isTrue();
+        RecoverProcess process = new RecoverProcess(
+                environment, fleet, history, fleet.machines().get(0).getDisk());
+        if (isLibraryJob) {
+            process.disableResultFormat();
+        }
+        assertThat(process.runAction(action)).isTrue();
     }
 
     private static void resumeTask(DamagedLog log) {
