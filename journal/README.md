@@ -495,6 +495,7 @@ Each file is one design decision or one bug: the problem, the options with their
 
 - [The simulation](simulation.md)
 - [Generated damage and one oracle](generated-damage.md)
+- [A reseeded state must prove that it is complete](state-coverage.md)
 - [A sequential specification as the oracle of event time](event-time-oracle.md)
 - [The load generator and the checker](checker.md)
 - [An independent check of the promises](fault-tests.md)

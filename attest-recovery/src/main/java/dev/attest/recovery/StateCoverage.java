@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.control.Agreement;
+import dev.attest.control.ControlRecord;
 import dev.attest.control.InputRange;
 import dev.attest.execution.HandoverState;
 import dev.attest.plan.Loss;
@@ -24,6 +25,7 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
         if (!policy.isMatchConfirmed() && LostCommits.mayHaveLostCommits(log, task)) {
             StateCoverage coverage = new StateCoverage(log, task, FormerPositions.getProgress(log, task, last), policy);
             coverage.checkUnstartedInputs();
+            coverage.checkImports();
             TaskResults.listResults(log, task, coverage.progress).forEach(coverage::checkEarlierHistories);
         }
     }
@@ -49,6 +51,35 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
                     && (!isHeld(topic) || imports.mayHaveLostTakeover())) {
                 addPossibleLoss("its state has not started " + topic + ", and Kafka has deleted the first records");
             }
+        }
+    }
+
+    /**
+     * No result shows an import. The consumer group and the {@link ConfirmedImports} show a lost one, but only until a resume or
+     * a later import replaces that evidence.
+     */
+    private void checkImports() {
+        TaskImports imports = TaskImports.findImports(log, task, progress);
+        if (imports == null) {
+            return;
+        }
+        long offset = LostInput.findStateOffset(log, imports.partition(), progress);
+        ControlRecord.Baseline baseline = log.getControl().getBaseline(task);
+        ControlRecord.ConfirmedPosition confirmed = log.getControl().findConfirmedPosition(task);
+        boolean lacksEvidence = (baseline != null && baseline.generation() > 0)
+                || (confirmed != null && confirmed.position().offset() > offset);
+        InputPosition position = progress.positions().get(imports.partition().topic());
+        // The move of a former position prints its own loss.
+        if (lacksEvidence
+                && (position == null || !FormerPositions.isFormer(position))
+                && InputProbe.hasElectionFrom(log, imports.partition(), offset)) {
+            log.addImpliedLoss(
+                    new Loss(
+                            Loss.Kind.MISSING_IMPORTS,
+                            task,
+                            List.of(),
+                            imports.partition() + " has had an election after offset " + offset
+                                    + ". If it has lost imports there, the state lacks them. Import the rows since then again"));
         }
     }
 

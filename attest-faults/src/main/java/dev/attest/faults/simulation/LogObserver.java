@@ -9,6 +9,7 @@ import dev.attest.faults.simulation.invariant.Invariant;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.commit.CommitRecordDecoder;
 import dev.attest.store.commit.EncodedCommitRecord;
 import dev.attest.testkit.simulation.SimulatedCluster;
@@ -137,7 +138,8 @@ final class LogObserver implements SimulatedCluster.Listener {
                         operatorCommits
                                 .computeIfAbsent(record.partition(), key -> new ArrayList<>())
                                 .add(commit);
-                        if (decoded.record() instanceof EncodedCommitRecord encoded && encoded.isReset()) {
+                        if ((decoded.record() instanceof EncodedCommitRecord encoded && encoded.isReset())
+                                || SnapshotCatalog.isAdoption(commit.header())) {
                             resetPartitions.add(record.partition());
                         }
                         continue;

@@ -84,6 +84,19 @@ class StateCoverageTest extends PlanTestBase {
         assertUnboundedLoss(recoverTask());
     }
 
+    @Test
+    void lostImportIsPrintedAfterAResumeHasReplacedItsEvidence() {
+        StateDisk disk = machine.getDisk().copy(1);
+        SimulatedPartition imports = environment.getPartition(getImportTopic(), 0);
+        long offset = imports.getOffsets().end();
+        importTotal(5);
+        runWorker();
+        imports.truncateTo(offset);
+        assertThat(recoverTask()).isEmpty();
+
+        assertThat(reseedFrom(disk)).singleElement().extracting(Loss::kind).isEqualTo(Loss.Kind.MISSING_IMPORTS);
+    }
+
     private static void assertUnboundedLoss(List<Loss> losses) {
         assertThat(losses)
                 .filteredOn(loss -> loss.kind() == Loss.Kind.INCOMPLETE_STATE)

@@ -1,0 +1,41 @@
+# A reseeded state must prove that it is complete
+
+**Problem.** In 20,000 seeds of [generated damage](generated-damage.md), the state lacked input in five, and no plan had printed that. Each earlier campaign had found such cases too, and each got a check of its own.
+
+**Cause.** A plan compared an old state with the input's *present* history: the last result, and the records from the position up to it. Where that comparison found nothing, the plan was exact. But the commits after that state can have read another history, which the comparison never sees:
+
+| Other history | Why it was silent |
+| --- | --- |
+| A lost tail whose offsets were used again | The search for results ended at the first offset that did not decrease. If the state ended just at the divergence and the replayed payments were other merchants', the replay matched too. Otherwise the printed range ended at the last result, below the lost ones |
+| A former topic, or deleted offsets, of an input that the state had not started | Only a position carries a topic ID, and only a position can be out of range |
+| A lost tail of the import topic | An earlier resume had kept those imports in the state, and had superseded the evidence of their loss |
+| All of it: a cut-over after the loss of every topic | `--await-cutover` leaves the search of the output to the cut-over, which counted only results whose payments it found |
+
+| Option | Outcome |
+| --- | --- |
+| A further case in the position plan for each seed | Rejected. That list had not converged in five campaigns |
+| An unbounded loss after lost commits and any election of an input | Rejected. Every rolling restart of the brokers has such elections, so every reseed would need an acceptance, and operators would stop reading them |
+| **Enumerate the ways in which an input can have had other records, and print a loss unless evidence excludes each** | Chosen (`StateCoverage`). A log changes only by a recreation, a deletion at its start, or an election, so the list is closed |
+
+For payments, the output excludes a lost tail: every result after the state must match the record at its offset. The unmatched ones bound the loss exactly. If those results have expired, an election makes it unbounded. Imports have no results, so there an election suffices, but only once a resume or a later import has replaced the evidence. A cut-over with neither imports nor a group needs an acceptance if the first or last result of an output partition is of a payment that it will not read.
+
+**Cost.** A resume after lost commits reads one more result if the offsets ascend. A state that ends exactly at a divergence and does have the lost tail gets a false loss, since its position no longer shows that tail.
+
+## Other causes
+
+| Cause | Fix |
+| --- | --- |
+| Before its first checkpoint, a task skipped the search of a shared output if the control topic had had no election. A recreated one has had none | The control topic also counts as incomplete if it lists no producer of a task that has a commit |
+| A standby was ahead of an idle changelog. Only a barrier could show that, so it stayed in `RESTORING` | After 10 s it appends a probe record. A fetched end would not do, since a deposed leader reports a stale one |
+| A search for lost results reached the deleted start of the changelog, and reported a suspected loss as proven | Only audited results that are absent prove a loss there |
+| Suspected lost commits kept a tear from being repaired, and the audit then reported its aborted records as lost results | The finding that prevents the repair is the halt's cause |
+
+These were the simulation's:
+
+- The input of a torn commit was taken from its worker's fetches at the time of the repair. A lost input tail had replaced them by then.
+- The adoption of a snapshot continued the state of its parent commit instead of the snapshot's.
+- A copy of 3.5 MB needs 175 s at the simulated limit of 20 kB/s, and the run ended after 150 s. This was also the undiagnosed transfer of an earlier campaign.
+
+**Wrong guess.** The lost tail was listed as a range that is too short. A directed test showed that it could be entirely silent.
+
+**Tests.** `StateCoverageTest`, `StandbyAheadTest`, `AdoptionHistoryTest`, and cases in `MigrationSimulationTest`, `OrphanResultTest`, `OutputAuditTest`, `SharedOutputLossTest` and `ResultOracleTest`.
