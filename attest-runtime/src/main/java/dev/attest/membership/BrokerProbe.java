@@ -2,6 +2,7 @@ package dev.attest.membership;
 
 import dev.attest.log.LogDescription;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,9 @@ final class BrokerProbe {
     /** A broker is unreachable after this many of the other brokers' round trips, and after the probe timeout. */
     private static final int ROUND_TRIP_FACTOR = 4;
 
+    /** An overload stalls all workers, so a broker that answers is asked again after this fraction of the stall's duration. */
+    private static final double BACKOFF_FRACTION = 0.25;
+
     private static final CompletableFuture<LogDescription> NO_DESCRIPTION = new CompletableFuture<>();
 
     private static final class Broker {
@@ -38,7 +42,7 @@ final class BrokerProbe {
         TopicPartition partition;
 
         long unansweredSinceMs = Long.MAX_VALUE;
-        long sentMs;
+        long sentMs = Long.MIN_VALUE / 4;
 
         /** The longest recent time of a request. Each answer halves the earlier ones. */
         long roundTripMs;
@@ -63,6 +67,9 @@ final class BrokerProbe {
 
     /** When the latest request with an answer was sent. A worker that is itself slow gets no answer to a later request. */
     private long answeredRequestMs = Long.MIN_VALUE / 2;
+
+    /** When the stall began. A witness needs recent answers, so its time does not count. */
+    private long activeSinceMs = Long.MAX_VALUE;
 
     private long pollMs;
     private long requestMs = Long.MIN_VALUE / 2;
@@ -89,6 +96,7 @@ final class BrokerProbe {
             brokers.clear();
         }
         pollMs = nowMs;
+        activeSinceMs = isIdle || isWitness ? nowMs : Math.min(activeSinceMs, nowMs);
         if (isIdle) {
             descriptionMs = Long.MIN_VALUE / 2;
             directProbesMs = descriptionMs;
@@ -132,7 +140,7 @@ final class BrokerProbe {
         if (hasNewDescription() != areLeadersNew
                 || nowMs - requestMs
                         >= timeoutMs / (isWitness ? WITNESS_REQUEST_COUNT : isLate && unreachable.isEmpty() ? 2 : 1)) {
-            sendRequests(nowMs);
+            sendRequests(isLate && unreachable.isEmpty(), nowMs);
         }
         return reachability;
     }
@@ -169,8 +177,12 @@ final class BrokerProbe {
         return description.isDone() && !description.isCompletedExceptionally();
     }
 
-    private void sendRequests(long nowMs) {
+    /** With {@code needsComparison}, at least one broker gets a request, whose answer shows that this worker is not slow itself. */
+    private void sendRequests(boolean needsComparison, long nowMs) {
         requestMs = nowMs;
+        long backoffMs = Math.min(
+                (long) (BACKOFF_FRACTION * (nowMs - activeSinceMs)),
+                context.settings().progressTimeoutMs() / 2);
         SortedMap<Integer, TopicPartition> partitionsByLeader = new TreeMap<>();
         // The worker's own description can be too old to name the leaders, but serves until a new one has arrived.
         LogDescription current =
@@ -196,20 +208,28 @@ final class BrokerProbe {
                 (direct, lookup) ->
                         areLeadersNew ? lookup : () -> CompletableFuture.allOf(direct.get(), lookup.get())));
         brokers.keySet().retainAll(probes.keySet());
-        probes.forEach((id, probe) -> {
+        boolean isRequestDue = needsComparison;
+        probes.keySet().forEach(id -> brokers.putIfAbsent(id, new Broker()));
+        List<Map.Entry<Integer, Broker>> entries = new ArrayList<>(brokers.entrySet());
+        entries.sort(Comparator.comparingLong(entry -> entry.getValue().sentMs));
+        for (Map.Entry<Integer, Broker> entry : entries) {
+            int id = entry.getKey();
             TopicPartition partition = partitionsByLeader.get(id);
-            Broker broker = brokers.computeIfAbsent(id, key -> new Broker());
+            Broker broker = entry.getValue();
             if (!Objects.equals(partition, broker.partition)) {
                 // The leaders have moved, so a pending request says nothing about this broker.
                 broker.partition = partition;
                 broker.answerMs = Long.MIN_VALUE / 2;
                 broker.request = null;
             }
-            if (broker.request == null) {
+            boolean hasAnswered = broker.answerMs >= broker.sentMs;
+            if (broker.request == null && (!hasAnswered || isRequestDue || nowMs - broker.sentMs >= backoffMs)) {
+                isRequestDue &= !hasAnswered;
                 broker.unansweredSinceMs = Math.min(broker.unansweredSinceMs, nowMs);
                 broker.sentMs = nowMs;
-                broker.request = context.scheduling().watch(probe.get());
+                broker.request = context.scheduling()
+                        .watch(Objects.requireNonNull(probes.get(id)).get());
             }
-        });
+        }
     }
 }

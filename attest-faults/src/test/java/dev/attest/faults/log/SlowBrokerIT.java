@@ -52,6 +52,7 @@ class SlowBrokerIT {
     void removeDelays() {
         brokers.proxy().setFetchDelayMs(0);
         brokers.proxy().setConnectionDelayMs(0);
+        brokers.proxy().setResponseDelayMs(0);
     }
 
     @Test
@@ -68,6 +69,30 @@ class SlowBrokerIT {
                 .ignoreExceptions()
                 .untilAsserted(() -> log.fence(sessionId).get());
         assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).containsExactly("value");
+    }
+
+    @Test
+    void slowResponsesReloadNoPartitions() {
+        int partitionCount = 400;
+        int minBytesPerPartition = 26;
+        TopicPartition partition = new TopicPartition("wide", 0);
+        getResult(brokers.cluster()
+                .getAdmin()
+                .createTopics(List.of(new NewTopic(partition.topic(), partitionCount, (short) 1)))
+                .all());
+        brokers.cluster().waitForBrokers();
+        fixture.settings.put("request.timeout.ms", (int) TIMEOUT.toMillis());
+        Log log = fixture.openLog();
+        fixture.waitFor(log.getReportedStableOffset(partition));
+        long startBytes = log.getTraffic().get("request").receivedBytes();
+
+        brokers.proxy().setResponseDelayMs(700);
+        for (int count = 0; count < 8; count++) {
+            fixture.waitFor(log.getReportedStableOffset(partition));
+        }
+
+        assertThat(log.getTraffic().get("request").receivedBytes() - startBytes)
+                .isBetween(1L, (long) partitionCount * minBytesPerPartition);
     }
 
     @Test

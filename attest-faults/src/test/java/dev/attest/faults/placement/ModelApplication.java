@@ -45,6 +45,7 @@ final class ModelApplication {
     ControlRecord.LeaderHeartbeatRecord lastLeaderHeartbeat;
     int ownerChangeCount;
     int placementCount;
+    int offsetLookupCount;
     int fenceCount;
 
     /** The peer networks of all processes, if {@link #hasPeerNetwork}, and the statuses of all endpoint records. */
@@ -154,6 +155,7 @@ final class ModelApplication {
     void resetCounters() {
         ownerChangeCount = 0;
         placementCount = 0;
+        offsetLookupCount = 0;
         fenceCount = 0;
         leaderHeartbeatAuthors.clear();
         endpointStatuses.clear();

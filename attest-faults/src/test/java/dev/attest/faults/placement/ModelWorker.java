@@ -240,6 +240,7 @@ final class ModelWorker extends Loop {
                             && cutTimesMs.containsKey(application.getLeader(partition.partition()))) {
                         return CompletableFuture.failedFuture(new LogException("unreachable", null));
                     }
+                    application.offsetLookupCount += method.getName().equals("getOffsets") ? 1 : 0;
                     return switch (method.getName()) {
                         case "describeTopics" ->
                             ((CompletableFuture<?>) method.invoke(log, arguments))

@@ -152,6 +152,21 @@ class UnreachableBrokerTest {
 
     @ParameterizedTest
     @MethodSource(SEEDS)
+    void brokersThatAnswerAreAskedRarelyDuringALongStall(int seed) {
+        int workerCount = 3;
+        ModelApplication application = startApplication(seed, workerCount, 1);
+        application.listLiveWorkers().forEach(worker -> worker.stalledSinceMs = application.scheduler.getMonotonicMs());
+        application.scheduler.runFor(30_000);
+        application.resetCounters();
+        application.scheduler.runFor(60_000);
+
+        assertThat(application.offsetLookupCount)
+                .as("at most one lookup in 4 s for each worker and broker")
+                .isBetween(1, workerCount * BROKER_COUNT * 15);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
     void commitThatWaitsForABrokerWhichNoWorkerReachesMovesNothing(int seed) {
         ModelApplication application = startApplication(seed, 3, 1);
         application.listLiveWorkers().forEach(worker -> cutOff(application, worker, 1));

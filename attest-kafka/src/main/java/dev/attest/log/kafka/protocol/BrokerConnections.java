@@ -49,6 +49,9 @@ public final class BrokerConnections implements AutoCloseable {
     /** After this time without a connection or an expected response, the broker may have failed. */
     private static final long SILENCE_TIMEOUT_MS = 500;
 
+    /** After this further time the partitions are loaded again, which would add to the load of brokers that are only slow. */
+    private static final long LEADER_PROBE_DELAY_MS = 1_500;
+
     private static final long ROUTING_CHECK_INTERVAL_MS = 1_000;
 
     /** Keeps the handshakes of a precautionary reconnection out of the failover that precedes it. */
@@ -237,7 +240,7 @@ public final class BrokerConnections implements AutoCloseable {
         connection.connectDeadlineMs = Math.min(connection.connectDeadlineMs, nowMs + SILENCE_TIMEOUT_MS);
         if (nowMs >= connection.connectDeadlineMs || hasFailed) {
             silence.expectResponse(nowMs);
-            refresher.requestProbe();
+            refresher.requestProbe(hasFailed || nowMs - connection.connectDeadlineMs >= LEADER_PROBE_DELAY_MS);
         }
         return false;
     }
@@ -311,7 +314,7 @@ public final class BrokerConnections implements AutoCloseable {
                             response.wasTimedOut(), response.requestLatencyMs() - waitMs, response.receivedTimeMs());
                     connection.hasLostRequest = response.wasDisconnected();
                     if (response.wasDisconnected()) {
-                        refresher.requestProbe();
+                        refresher.requestProbe(/* includesLeaders= */ true);
                     } else {
                         silence.recordResponse(response.receivedTimeMs());
                     }
@@ -392,7 +395,7 @@ public final class BrokerConnections implements AutoCloseable {
         for (Connection connection : connections.values()) {
             if (nowMs >= connection.responseDeadlineMs) {
                 silence.recordSilentBroker(nowMs);
-                refresher.requestProbe();
+                refresher.requestProbe(nowMs - connection.responseDeadlineMs >= LEADER_PROBE_DELAY_MS);
                 delayMs = Math.min(delayMs, MetadataRefresher.RETRY_INTERVAL_MS);
             } else {
                 delayMs = Math.min(delayMs, connection.responseDeadlineMs - nowMs);

@@ -34,8 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class MetadataRefresher extends ManualMetadataUpdater {
     static final long RETRY_INTERVAL_MS = 100;
 
-    /** Finds a leader that changed while the silent broker stayed in the list. */
-    private static final long MAX_PROBED_AGE_MS = 2_000;
+    /** Finds a leader that changed while the silent broker stayed in the list. It doubles while that lasts. */
+    private static final long MIN_PROBED_AGE_MS = 2_000;
+
+    private static final long MAX_PROBED_AGE_MS = 16_000;
 
     private static final long PROBE_PERIOD_MS = 2_000;
 
@@ -63,7 +65,9 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     private long nextProbeMs;
     private long periodicProbeMs = NEVER;
     private long updatedMs;
+    private long probedAgeMs = MIN_PROBED_AGE_MS;
     private boolean isProbeRequested;
+    private boolean probesLeaders;
     private boolean isResetRequested;
 
     MetadataRefresher(Metadata metadata, AbstractConfig config) {
@@ -76,8 +80,10 @@ final class MetadataRefresher extends ManualMetadataUpdater {
         }
     }
 
-    void requestProbe() {
+    /** With {@code includesLeaders}, the probe also loads all partitions if they are older than {@link #probedAgeMs}. */
+    void requestProbe(boolean includesLeaders) {
         isProbeRequested = true;
+        probesLeaders |= includesLeaders;
     }
 
     void requestNewTopics() {
@@ -114,7 +120,7 @@ final class MetadataRefresher extends ManualMetadataUpdater {
         Node source = selectSource(client, nowMs);
         if (source != null) {
             Metadata.MetadataRequestAndVersion update =
-                    updateDelayMs == 0 || (isProbeRequested && nowMs - updatedMs > MAX_PROBED_AGE_MS)
+                    updateDelayMs == 0 || (probesLeaders && nowMs - updatedMs > probedAgeMs)
                             ? metadata.newMetadataRequestAndVersion(nowMs)
                             : null;
             MetadataRequest.Builder request = update != null
@@ -198,8 +204,12 @@ final class MetadataRefresher extends ManualMetadataUpdater {
         dueSinceMs = NEVER;
         nextRequestMs = nowMs;
         nextProbeMs = nowMs + RETRY_INTERVAL_MS;
-        isProbeRequested = false;
         if (update != null) {
+            boolean isRepeated = probesLeaders
+                    && !hasOtherBrokers
+                    && nowMs - updatedMs > probedAgeMs
+                    && nowMs - updatedMs < 2 * probedAgeMs;
+            probedAgeMs = isRepeated ? Math.min(MAX_PROBED_AGE_MS, 2 * probedAgeMs) : MIN_PROBED_AGE_MS;
             metadata.update(update.requestVersion, body, update.isPartialUpdate, nowMs);
             updatedMs = nowMs;
             if (hasOtherBrokers) {
@@ -210,6 +220,8 @@ final class MetadataRefresher extends ManualMetadataUpdater {
         } else if (hasOtherBrokers) {
             requestNewTopics();
         }
+        isProbeRequested = false;
+        probesLeaders = false;
     }
 
     @Override
