@@ -1,6 +1,7 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.control.WireWriter;
@@ -309,7 +310,12 @@ class TransferTest extends LoadedFleetTestBase {
         taskCount = 2;
         startSource();
         producer.stop();
-        startTarget(getSourceBytes() / 70);
+        // The last checkpoints and merges end, so that each transfer has the bytes that the copies report.
+        runFor(60_000);
+        long checkpointBytes = getMachine(0).getProcess().getStatus().report().copies().stream()
+                .mapToLong(CopyReport::diskBytes)
+                .sum();
+        startTarget(checkpointBytes / 70);
         runFor(5_000);
         WorkerProcess leaving = getMachine(0).getProcess();
         getMachine(0).setEnabled(false);
@@ -325,6 +331,7 @@ class TransferTest extends LoadedFleetTestBase {
         }
         assertThat(leaving.isAlive()).isFalse();
         assertThat(publishedCount).isEqualTo(taskCount);
+        assertThat(receivedBytes).isCloseTo(checkpointBytes, withinPercentage(5));
     }
 
     @ParameterizedTest
