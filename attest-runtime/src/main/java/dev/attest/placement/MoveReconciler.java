@@ -89,7 +89,7 @@ final class MoveReconciler {
             }
             if (owner.hasPhase(assignment.task, PhaseName.RUNNING)) {
                 getInflow(owner).runningWeight += assignment.task.weight();
-                if (isTargetOwnerReady(assignment)) {
+                if (isTargetOwnerReady(assignment, owner)) {
                     ready.add(assignment);
                 }
             } else if (!assignment.isOwnerRestoring()) {
@@ -115,13 +115,14 @@ final class MoveReconciler {
         }
     }
 
-    private static boolean isTargetOwnerReady(Assignment assignment) {
+    private static boolean isTargetOwnerReady(Assignment assignment, WorkerView owner) {
         WorkerView receiver = assignment.target.isEmpty() ? null : assignment.target.get(0);
         return receiver != null
                 && assignment.standbys.contains(receiver)
                 && receiver.isAvailable()
                 && !receiver.isBlocked(assignment.task)
                 && !receiver.missesBroker()
+                && !receiver.lagsBehind(owner)
                 && !receiver.isReceivingFiles()
                 && !receiver.isWarmUpPending(assignment.task)
                 && receiver.reports(assignment.task, CopyReport::isCaughtUpStandby);

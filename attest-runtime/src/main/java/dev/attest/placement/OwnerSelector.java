@@ -21,10 +21,25 @@ final class OwnerSelector {
     private final ReconcilerSettings settings;
     private final Map<WorkerView, Double> loads = new HashMap<>();
 
+    /** The part of {@link #loads} whose acquisition is in progress. */
+    private final Map<WorkerView, Double> arrivingLoads = new HashMap<>();
+
+    /** The part of {@link #loads} that is running. */
+    private final Map<WorkerView, Double> runningLoads = new HashMap<>();
+
     OwnerSelector(ClusterView cluster, ReconcilerSettings settings, List<Assignment> assignments) {
         this.settings = settings;
         this.cluster = cluster;
-        assignments.forEach(assignment -> addLoad(assignment, assignment.owner));
+        assignments.forEach(this::addOwnerLoad);
+    }
+
+    private void addOwnerLoad(Assignment assignment) {
+        WorkerView owner = assignment.owner;
+        addLoad(assignment, owner);
+        if (owner != null && !owner.hasPhase(assignment.task, PhaseName.HALTED) && !assignment.isOwnerRestoring()) {
+            (owner.hasPhase(assignment.task, PhaseName.RUNNING) ? runningLoads : arrivingLoads)
+                    .merge(owner, assignment.task.weight(), Double::sum);
+        }
     }
 
     private void addLoad(Assignment assignment, @Nullable WorkerView worker) {
@@ -35,7 +50,7 @@ final class OwnerSelector {
 
     private void setOwner(Assignment assignment, @Nullable WorkerView next) {
         assignment.setOwner(next, cluster);
-        addLoad(assignment, next);
+        addOwnerLoad(assignment);
     }
 
     void selectOwner(Assignment assignment) {
@@ -44,7 +59,9 @@ final class OwnerSelector {
         if (owner == null || owner.hasFailed() || owner.isBlocked(task)) {
             failOver(assignment);
         } else if (owner.status() == Status.LEAVING) {
-            if (!handOver(assignment, owner, worker -> true) && !cluster.hasPendingWorker()) {
+            if (!handOver(assignment, owner, worker -> !worker.lagsBehind(owner))
+                    && !handOver(assignment, owner, worker -> true)
+                    && !cluster.hasPendingWorker()) {
                 releaseTask(assignment);
             }
         } else if (owner.isCutOff() && owner.reports(task, Heartbeat::hasMovableStall)) {
@@ -135,11 +152,12 @@ final class OwnerSelector {
             return false;
         }
         // A leaving owner still runs the task. It does not wait for transfers of other tasks, which defer the warm-up.
-        boolean awaitsWarmUp =
-                owner.status() == Status.LEAVING && best.isWarmUpPending(task) && !best.isReceivingFiles();
+        boolean awaitsReceiver = owner.status() == Status.LEAVING
+                && ((best.isWarmUpPending(task) && !best.isReceivingFiles())
+                        || (owner.hasPhase(task, PhaseName.RUNNING) && !fitsInBatch(task, best)));
         boolean lacksCapacity =
                 owner.isDegraded() && owner.acceptsTasks() && (best.isLagging() || !best.isMuchFasterThan(owner));
-        if ((best.isCaughtUp(task) && !awaitsWarmUp && !lacksCapacity)
+        if ((best.isCaughtUp(task) && !awaitsReceiver && !lacksCapacity)
                 || owner.hasPhase(task, PhaseName.HALTED)
                 || (!owner.hasCopy(task) && best.getOffset(task) >= owner.getOffset(task))) {
             setOwner(assignment, best);
@@ -148,6 +166,12 @@ final class OwnerSelector {
             addLoad(assignment, best);
         }
         return true;
+    }
+
+    /** A batch at most doubles the load that {@code receiver} runs, so a slow one lags before it has all tasks. */
+    private boolean fitsInBatch(TaskView task, WorkerView receiver) {
+        Double arrivingLoad = arrivingLoads.get(receiver);
+        return arrivingLoad == null || arrivingLoad + task.weight() <= runningLoads.getOrDefault(receiver, 0.0);
     }
 
     /** A worker cannot exit while it is an owner. The first standby gets the task at the next start. */
@@ -223,6 +247,7 @@ final class OwnerSelector {
                 .or(() -> cluster.candidates.stream()
                         .filter(condition)
                         .min(Comparator.<WorkerView, Boolean>comparing(worker -> !worker.isAvailable())
+                                .thenComparing(worker -> worker.isLagging() || worker.isStarting())
                                 .thenComparingDouble(worker -> getUtilization(worker, assignment.task))))
                 .orElse(null);
     }

@@ -69,6 +69,17 @@ record WorkerView(
         return speed != null && speed.isLagging();
     }
 
+    /** Returns whether a task of {@code owner} would wait longer here. */
+    boolean lagsBehind(WorkerView owner) {
+        return isLagging() && !owner.isLagging();
+    }
+
+    /** Returns whether it runs no task, and has copies to catch up or to warm up with. Its own tasks are about to return. */
+    boolean isStarting() {
+        return copies.values().stream().noneMatch(copy -> copy.phase() == PhaseName.RUNNING)
+                && copies.values().stream().anyMatch(copy -> copy.isRestoringOrWarmingUp() && !copy.isRebuilding());
+    }
+
     boolean isMuchFasterThan(WorkerView other) {
         return speed != null
                 && speed.isRecent()

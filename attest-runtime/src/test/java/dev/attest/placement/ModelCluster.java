@@ -9,9 +9,11 @@ import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
 import dev.attest.membership.Reachability;
+import dev.attest.membership.SpeedReport;
 import dev.attest.placement.ClusterView.Startup;
 import dev.attest.placement.TargetPlanner.Scope;
 import dev.attest.placement.WorkerView.Status;
+import dev.attest.runtime.Speed;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ final class ModelCluster {
         final String zone;
         final int threadCount;
         Status status = Status.AVAILABLE;
+        boolean isLagging;
 
         final Map<Integer, CopyReport> copies = new TreeMap<>();
 
@@ -160,7 +163,9 @@ final class ModelCluster {
                         Reachability.UNKNOWN,
                         false,
                         false,
-                        null,
+                        worker.isLagging
+                                ? new SpeedReport(new Speed(50, 100), true, false, SpeedReport.MIN_LAGGING_WAIT_MS, 0)
+                                : null,
                         false);
     }
 

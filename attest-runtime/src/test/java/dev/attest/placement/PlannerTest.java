@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
     private static ModelCluster startCluster(int taskCount, int workerCount, int brokerCount, int standbyCount) {
@@ -377,6 +379,75 @@ class PlannerTest {
         owner.status = Status.ABSENT;
         cluster.applyPlan();
         assertThat(cluster.placements[0].owner()).isEqualTo(standby.id);
+    }
+
+    @Test
+    void leavingOwnerAtMostDoublesTheLoadOfARestartedWorker() {
+        ModelCluster cluster = startCluster(16, 2, 1, 1);
+        Worker leaving = cluster.listAvailable().get(0);
+        Worker restarted = cluster.restartWorker(cluster.listAvailable().get(1));
+        for (int partition = 0; partition < 16; partition++) {
+            cluster.placements[partition] = new Placement(partition, leaving.id, List.of(restarted.id), List.of());
+        }
+        cluster.applyPlan();
+        IntStream.range(0, 10).forEach(round -> cluster.advanceWorkers());
+        assertThat(cluster.listTasks(restarted)).isEmpty();
+
+        leaving.status = Status.LEAVING;
+        for (int expectedCount : List.of(1, 2, 4, 8, 16)) {
+            cluster.applyPlan();
+            cluster.applyPlan();
+            assertThat(cluster.listTasks(restarted)).hasSize(expectedCount);
+            cluster.advanceWorkers();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void leavingOwnerAvoidsALaggingStandbyIfThereIsAnotherWorker(int workerCount) {
+        ModelCluster cluster = startCluster(1, workerCount, 1, 1);
+        Worker standby = cluster.workers.get(cluster.placements[0].standbys().get(0));
+        standby.isLagging = true;
+
+        cluster.workers.get(cluster.placements[0].owner()).status = Status.LEAVING;
+        cluster.converge();
+
+        assertThat(cluster.listTasks(standby)).hasSize(workerCount == 2 ? 1 : 0);
+        assertThat(cluster.ownerChangeCount).isEqualTo(1);
+    }
+
+    @Test
+    void laggingWorkerGetsOptionalTasksOnlyFromALaggingOwner() {
+        ModelCluster cluster = startCluster(4, 1, 1, 1);
+        Worker owner = cluster.listAvailable().get(0);
+        Worker added = cluster.addWorkers(1).get(0);
+        added.isLagging = true;
+        cluster.converge();
+        assertThat(cluster.listTasks(added)).isEmpty();
+
+        owner.isLagging = true;
+        cluster.converge();
+        assertThat(cluster.listTasks(added)).hasSize(2);
+    }
+
+    @Test
+    void leavingOwnerBuildsNoCopyOnAWorkerThatIsStarting() {
+        ModelCluster cluster = startCluster(3, 3, 1, 0);
+        Worker leaving = cluster.listAvailable().get(0);
+        Worker warm = cluster.listAvailable().get(1);
+        Worker starting = cluster.listAvailable().get(2);
+        int returningTask = cluster.listTasks(starting).get(0);
+        int movedTask = cluster.listTasks(leaving).get(0);
+        cluster.placements[returningTask] =
+                new Placement(returningTask, warm.id, List.of(starting.id), List.of(), List.of(starting.id));
+        IntStream.range(0, 10).forEach(round -> cluster.advanceWorkers());
+        starting.copies.replaceAll((partition, copy) -> copy.withWarmUpPending(true));
+
+        leaving.status = Status.LEAVING;
+        cluster.scope = Scope.REPAIR;
+        cluster.applyPlan();
+
+        assertThat(cluster.placements[movedTask].standbys()).containsExactly(warm.id);
     }
 
     @Test
