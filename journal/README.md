@@ -152,6 +152,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A broker probe missed a cut after a change of leaders](probe-of-former-leader.md)
 - [Rebuilding through Kafka](rebuild.md)
 - [A restart with 5 GB of state](restart.md)
+- [The order of a restart's work](restart-order.md)
 - [SIGTERM during the start-up gave exit code 143](sigterm-during-start-up.md)
 - [SIGTERM stopped the input for a whole transfer](sigterm-stops-input.md)
 - [A cut-off standby counted as caught up](stale-standby.md)

@@ -118,6 +118,7 @@ abstract class LocalCopyTestBase {
                 partitionMonitor,
                 new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()),
                 new SnapshotService(SnapshotSettings.DEFAULT),
+                /* resumption= */ null,
                 /* resultFormat= */ null);
     }
 

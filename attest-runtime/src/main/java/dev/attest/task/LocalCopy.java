@@ -111,6 +111,10 @@ final class LocalCopy implements Replica {
         role = newRole;
     }
 
+    CopyRole getRole() {
+        return role;
+    }
+
     boolean isOpen() {
         return store != null;
     }

@@ -279,7 +279,9 @@ public final class Task {
         } else if (phase instanceof Suspended suspended) {
             return advanceSuspended(suspended, host);
         } else if (phase instanceof Closed closed && !isPlaced) {
-            closed.retention().advance(control, () -> createChangelog(host), host);
+            if (!context.resumption().isPending() || host.isClosing()) {
+                closed.retention().advance(control, () -> createChangelog(host), host);
+            }
             return phase;
         } else if (sharedCause != null) {
             if (phase instanceof Running running) {
@@ -319,6 +321,9 @@ public final class Task {
 
     private Phase advanceFollowing(Following following, TaskControl control, boolean isOwner, TaskHost host) {
         Follower follower = following.follower();
+        if (!isOwner && context.resumption().isPending() && copy.getRebuildReason() == null) {
+            return phase;
+        }
         long previousAppliedCount = follower.getAppliedCount();
         if (isOwner || copy.getRebuildReason() == null || context.diskSpace().hasRoomForStandby()) {
             if (following instanceof Restoring && receiveFiles(follower, isOwner, host)) {

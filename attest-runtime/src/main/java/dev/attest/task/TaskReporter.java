@@ -2,6 +2,7 @@ package dev.attest.task;
 
 import dev.attest.protocol.Follower;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.CopyRole;
 import dev.attest.store.InputProgress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ public final class TaskReporter {
     private volatile TaskActivity activity = TaskActivity.NONE;
     private volatile long waitingSinceMs = Long.MAX_VALUE;
     private volatile boolean isDeleted;
+    private volatile boolean isRecovering;
     private @Nullable Verdict verdict;
     private long nextReportMs = Long.MIN_VALUE;
     private long processedCount;
@@ -46,6 +48,11 @@ public final class TaskReporter {
     /** Returns whether the copy is closed and its files were deleted. */
     public boolean isDeleted() {
         return isDeleted;
+    }
+
+    /** Returns whether the copy has the role {@link CopyRole#RECOVERING}. */
+    boolean isRecovering() {
+        return isRecovering;
     }
 
     /** Returns since when this owner has waited for Kafka or for its disk, or {@link Long#MAX_VALUE}. */
@@ -83,6 +90,7 @@ public final class TaskReporter {
             return;
         }
         nextReportMs = nowMs + REPORT_INTERVAL_MS;
+        isRecovering = copy.getRole() == CopyRole.RECOVERING;
         report = createReport(phase);
         activity = new TaskActivity(
                 findCommittedProgress(phase),

@@ -32,4 +32,5 @@ public record WorkerContext(
         PartitionMonitor partitionMonitor,
         TruncationAudit truncationAudit,
         SnapshotService snapshots,
+        Resumption resumption,
         @Nullable ResultFormat resultFormat) {}

@@ -38,7 +38,9 @@ import dev.attest.snapshot.TakeoverWatch;
 import dev.attest.store.FeatureLevel;
 import dev.attest.task.CopyReport;
 import dev.attest.task.DiskSpace;
+import dev.attest.task.Resumption;
 import dev.attest.task.SharedQueries;
+import dev.attest.task.Task;
 import dev.attest.task.TaskReporter;
 import dev.attest.task.WorkerContext;
 import dev.attest.transfer.TransferService;
@@ -156,6 +158,7 @@ final class ControlLoop extends Loop {
                 partitionMonitor,
                 new TruncationAudit(log, program.getTopics(), partitionMonitor, settings.truncationDelayMs()),
                 environment.snapshots(),
+                new Resumption(ownership, getNowMs() + settings.getHeartbeatTimeoutMs()),
                 environment.firstStart().findExclusiveFormat(program.hasHeldInput()));
         taskLoops = Stream.generate(
                         () -> new TaskLoop(context, environment.random().split(), () -> isClosing))
@@ -211,6 +214,7 @@ final class ControlLoop extends Loop {
         return new WorkerStatus(
                 getWorkerId(),
                 hasJoined,
+                context.resumption().isPending(),
                 context.monitor().getFault(),
                 context.clock().getMonotonicMs()
                         - taskLoops.stream().mapToLong(Loop::getNowMs).reduce(getNowMs(), Math::min),
@@ -275,7 +279,12 @@ final class ControlLoop extends Loop {
         if (placement != null && exitAnnouncement == null) {
             lostTail.poll(this);
             context.truncationAudit().poll(context.monitor().getDescription(), control.getFeatureLevel(), this);
-            if (peerAgent != null && context.monitor().getFault() == null) {
+            if (context.resumption().isPending()) {
+                pollResumption();
+            }
+            if (peerAgent != null
+                    && !context.resumption().isPending()
+                    && context.monitor().getFault() == null) {
                 peerAgent.poll(placement::listLiveWorkers);
             }
             scheduleStep(placement.step());
@@ -299,6 +308,18 @@ final class ControlLoop extends Loop {
         } else if (taskLoops.size() > 1 && hasReached(nextBalanceMs)) {
             nextBalanceMs = getNowMs() + BALANCE_INTERVAL_MS;
             dispatcher.balanceLoops();
+        }
+    }
+
+    private void pollResumption() {
+        boolean mayRunTasks = !isStopRequested
+                && context.monitor().getFault() == null
+                && !context.monitor().isAwaitingAgreement();
+        List<Task> tasks = mayRunTasks
+                ? dispatcher.getSlots().stream().map(TaskSlot::getTask).toList()
+                : List.of();
+        if (context.resumption().pollEnd(tasks, getNowMs())) {
+            dispatcher.getSlots().forEach(TaskSlot::wakeHost);
         }
     }
 

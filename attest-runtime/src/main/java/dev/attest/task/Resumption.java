@@ -1,0 +1,97 @@
+package dev.attest.task;
+
+import dev.attest.control.ControlRecord.Placement;
+import dev.attest.control.Logged;
+import dev.attest.control.TaskControl;
+import dev.attest.control.WorkerId;
+import dev.attest.protocol.OwnershipContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time in which a new process resumes the tasks that its directory owns. Their stall is CPU time in code that is not
+ * compiled yet, so its other copies and the peer network wait for its end ({@code journal/restart-order.md}). The control
+ * thread polls it; {@link #isPending} is thread-safe.
+ */
+public final class Resumption {
+    private static final long TIMEOUT_MS = 15_000;
+
+    private final OwnershipContext ownership;
+    private volatile boolean isPending = true;
+    private long replacementMs;
+    private long deadlineMs = Long.MAX_VALUE;
+
+    /** By {@code replacementMs}, a coordinator that was running would have moved the tasks of the previous process. */
+    public Resumption(OwnershipContext ownership, long replacementMs) {
+        this.ownership = ownership;
+        this.replacementMs = replacementMs;
+    }
+
+    public boolean isPending() {
+        return isPending;
+    }
+
+    /** Ends the resumption, and returns true, if none of {@code tasks} is resuming. */
+    public boolean pollEnd(List<Task> tasks, long nowMs) {
+        if (nowMs >= replacementMs) {
+            replacementMs = Long.MAX_VALUE;
+            tasks.forEach(task -> replacePredecessor(task.getPartition()));
+        }
+        deadlineMs = Math.min(deadlineMs, nowMs + TIMEOUT_MS);
+        isPending = isPending && nowMs < deadlineMs && tasks.stream().anyMatch(this::isResuming);
+        return !isPending;
+    }
+
+    /**
+     * Places the task on this process if its owner is an earlier process of this directory. The coordinator would do the
+     * same, but after a restart of all workers it is busy with its own start. Its next placement corrects a conflict.
+     */
+    private void replacePredecessor(int partition) {
+        TaskControl control = ownership.control().getTask(partition);
+        WorkerId worker = ownership.worker();
+        Placement current = findPlacement(control);
+        if (current == null
+                || current.owner() == null
+                || current.owner().equals(worker)
+                || !current.owner().hasSameDirectory(worker)) {
+            return;
+        }
+        List<Long> revokedClaims = control.claims().stream()
+                .filter(claim -> claim.value().worker().hasSameDirectory(worker)
+                        || current.revokedClaims().contains(claim.offset()))
+                .map(Logged::offset)
+                .toList();
+        List<WorkerId> standbys = current.standbys().stream()
+                .filter(standby -> !standby.equals(worker))
+                .toList();
+        var unused = ownership
+                .writer()
+                .append(new Placement(partition, worker, standbys, revokedClaims, current.target()))
+                .thenRun(ownership.control()::expediteReads);
+    }
+
+    private boolean isResuming(Task task) {
+        CopyReport report = task.getReporter().getReport();
+        WorkerId owner = findNextOwner(findPlacement(ownership.control().getTask(task.getPartition())));
+        return owner != null
+                && owner.hasSameDirectory(ownership.worker())
+                && report.changelogOffset() >= 0
+                && !report.isRebuilding()
+                && report.phase() != PhaseName.HALTED
+                && (report.phase() != PhaseName.RUNNING || task.getReporter().isRecovering());
+    }
+
+    private static @Nullable Placement findPlacement(TaskControl control) {
+        return control.placement() == null ? null : control.placement().value();
+    }
+
+    /** After a stop of all workers, a task has no owner, and its first standby gets it. */
+    private static @Nullable WorkerId findNextOwner(@Nullable Placement placement) {
+        if (placement == null) {
+            return null;
+        }
+        return placement.owner() != null || placement.standbys().isEmpty()
+                ? placement.owner()
+                : placement.standbys().get(0);
+    }
+}
