@@ -17,7 +17,7 @@
 | An unbounded loss after lost commits and any election of an input | Rejected. Every rolling restart of the brokers has such elections, so every reseed would need an acceptance, and operators would stop reading them |
 | **Enumerate the ways in which an input can have had other records, and print a loss unless evidence excludes each** | Chosen (`StateCoverage`). A log changes only by a recreation, a deletion at its start, or an election, so the list is closed |
 
-For payments, the output excludes a lost tail: every result after the state must match the record at its offset. The unmatched ones bound the loss exactly. If those results have expired, an election makes it unbounded. Imports have no results, so there an election suffices, but only once a resume or a later import has replaced the evidence. A cut-over with neither imports nor a group needs an acceptance if the first or last result of an output partition is of a payment that it will not read.
+For payments, the output excludes a lost tail: every result after the state must match the record at its offset. The unmatched ones bound the loss exactly. If those results have expired, or the output can have been recreated, an election makes it unbounded. Imports have no results, so there an election suffices, but only once a resume or a later import has replaced the evidence. A cut-over with neither imports nor a group needs an acceptance if the first or last result of an output partition is of a payment that it will not read.
 
 **Cost.** A resume after lost commits reads one more result if the offsets ascend. A state that ends exactly at a divergence and does have the lost tail gets a false loss, since its position no longer shows that tail.
 

@@ -4,6 +4,7 @@ import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.InputRange;
 import dev.attest.execution.HandoverState;
+import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputPosition;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -107,13 +109,22 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
             result = results.results().findRecord(++index);
         }
         if (result == null
-                && results.hasExpiredResults()
-                && (position == null || InputProbe.hasElectionFrom(log, results.input(), startOffset))) {
-            addPossibleLoss(results.output() + " has deleted results that can follow its state, and " + results.input()
-                    + " can have lost their records");
+                && (results.hasExpiredResults()
+                        || mayBeRecreated(results.output().topic()))
+                && ((position == null && results.hasExpiredResults())
+                        || InputProbe.hasElectionFrom(log, results.input(), startOffset))) {
+            addPossibleLoss(results.output() + " lacks the earliest results that can follow its state, and "
+                    + results.input() + " can have lost their records");
         }
         removeStateResults(earlier, LostInput.findStateOffset(log, results.input(), progress));
         addUnmatchedResults(results, earlier);
+    }
+
+    private boolean mayBeRecreated(String output) {
+        UUID id = log.getTopicId(output);
+        return OutputPartitionCounts.parseCounts(progress).containsKey(output)
+                ? OutputPartitionCounts.hasUsedFormerTopic(progress, output, id)
+                : !id.equals(Reseed.getIdsBeforeHalt(log, task).apply(output));
     }
 
     /** Only the oldest run of {@code results}, which are newest first, can be of the history that the state has read. */

@@ -50,6 +50,22 @@ class StateCoverageTest extends PlanTestBase {
     }
 
     @Test
+    void lostTailWhoseResultsWereInAFormerOutputIsPrintedWithoutARange() {
+        StateDisk disk = machine.getDisk().copy(1);
+        replaceTail();
+        recreateTopic(output.getName().topic());
+        // No identity record then shows the recreation.
+        recreateTopic(environment.getTopics().getControl().topic());
+        recreateTopic(changelog.getName().topic());
+        environment.cluster().getGroupOffsets().clear();
+        machine.replaceDisk(disk);
+        machine.setEnabled(true);
+        stopWorker();
+
+        assertUnboundedLoss(recoverTask());
+    }
+
+    @Test
     void stateThatHasTheLostTailLosesNothing() {
         for (int index = 0; index < 3; index++) {
             appendPayment("lost-" + index, 1);
