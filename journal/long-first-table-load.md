@@ -10,4 +10,10 @@
 
 **Cost.** The topic is read again. Queries fail from the gap until the reload ends.
 
-**Open.** A load still halts if another call has run during it, because a reload would hide overwritten rows from the following calls; if its store has other writers; at feature level 1; or with a processor of `declareTable`, whose stores are unknown and whose outputs cannot be withdrawn.
+## Other processors, and shared stores
+
+A reload compares a store with its topic, so it needs `materialize` and a single writer. But while a new task has run only tables and has emitted nothing, its empty state is a valid state too. It then deletes all its entries, in pages and behind a committed flag, and commits the removal of the tables' positions and of its times. A new execution, with new processors, loads the tables again.
+
+This restarts at the first gap, since the next row can emit. So it helps after an outage. A load that is itself longer than the retention repeats, at most every 10 s, with a stall that names the setting.
+
+**Open.** A load still halts if another call has run or a record was emitted, which no reload can undo. It also halts in a job with a windowed set, which has no deletion; with an ordered stage, whose watermarks would have to be withdrawn; or with an applied erasure, which the second load would undo.

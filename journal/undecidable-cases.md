@@ -77,4 +77,4 @@ Kafka does not record when it removed a record. Only a read of the whole table a
 
 Kafka keeps nothing of either record. For a `materialize` table that no other call has used, the store lists the keys that were read, so the task [reloads it by itself](long-first-table-load.md). A processor of one's own leaves no such list. Recording every key read would double the table's state, and still would not give the deletion's position among calls that have run since, whose outputs cannot be withdrawn. The halt is the safe default, and is the cost that was listed. No result is wrong.
 
-**Model review.** Agreed once the load has emitted a record, or another call has run. Before that, clearing the task's state and loading again is right in both histories, whatever the processor is, so that case remains a known issue.
+**Model review.** Agreed once the load has emitted a record, or another call has run. Before that, clearing the task's state and loading again is right in both histories, whatever the processor is, and the task [does so](long-first-table-load.md#other-processors-and-shared-stores) in most jobs.

@@ -11,6 +11,7 @@ import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowedSetSpec;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.Scheduler;
@@ -18,8 +19,11 @@ import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransaction;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -73,6 +77,14 @@ class FirstTableLoadTest {
     void joinFindsNoDeletedRowWhicheverCommitPrecedesACrash(int offsetCount) {
         createTopics(createJoinBuilder());
         interruptLoad();
+        crashDuringResume(offsetCount);
+
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+        assertThat(readResults()).containsExactly("[kept]");
+    }
+
+    /** Sends an event, and kills the worker once the changelog has grown by {@code offsetCount}. */
+    private void crashDuringResume(int offsetCount) {
         cluster.append(createEvent(1));
         SimulatedPartition changelog =
                 cluster.getPartition(new TopicPartition(program.getTopics().getChangelog(), 0));
@@ -84,9 +96,6 @@ class FirstTableLoadTest {
         worker.kill();
         startWorker();
         scheduler.runFor(60_000);
-
-        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
-        assertThat(readResults()).containsExactly("[kept]");
     }
 
     @Test
@@ -145,18 +154,117 @@ class FirstTableLoadTest {
     }
 
     @Test
-    @KnownBug("delete.retention.ms")
     void firstLoadOfACustomTableCausesNoHalt() {
-        createTopics(Application.builder()
-                .addStore(TABLE)
-                .addInput(
-                        ROWS_TOPIC,
-                        Processors.declareTable(task ->
-                                record -> task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue()))));
+        createTopics(createCustomTableBuilder());
         interruptLoad();
         resumeLoad();
 
         assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+        assertThat(readKeys()).isCompletedWithValue(List.of("kept"));
+    }
+
+    @Test
+    void firstLoadOfASharedStoreCausesNoHalt() {
+        Topic<String, String> otherRows = Topic.of("other-rows", Serdes.String(), Serdes.String());
+        createTopics(createTableBuilder().addInput(otherRows, InputMode.UNTIMED, Processors.materialize(TABLE)));
+        cluster.append(new ProducerRecord<>(otherRows.name(), 0, 0L, "other".getBytes(UTF_8), new byte[1]));
+        interruptLoad();
+        resumeLoad();
+
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+        assertThat(readKeys()).isCompletedWithValue(List.of("kept", "other"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 5, 8, 13})
+    void restartedLoadCallsTheProcessorOnceForEachRowWhicheverCommitPrecedesACrash(int offsetCount) {
+        createTopics(addJoin(Application.builder()
+                .addStore(TABLE)
+                .addInput(ROWS_TOPIC, Processors.declareTable(task -> record -> {
+                    var rows = task.getKeyValueStore(TABLE);
+                    // A second call of one record would leave a second entry.
+                    String key = record.requireKey();
+                    rows.put(rows.get(key) == null ? key : key + "-again", "");
+                }))));
+        IntStream.range(0, 1_000).forEach(index -> cluster.append(createRow("key-" + index, new byte[1])));
+        interruptLoad();
+        crashDuringResume(offsetCount);
+
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+        SortedSet<String> expected = new TreeSet<>();
+        cluster.getPartition(ROWS).readCommitted(0).stream()
+                .map(row -> new String(row.key(), UTF_8))
+                .forEach(key -> expected.add(expected.contains(key) ? key + "-again" : key));
+        assertThat(expected).contains("key-999").doesNotContain("deleted");
+        assertThat(readResults()).containsExactly(expected.toString());
+    }
+
+    @Test
+    void customLoadThatHasEmittedHalts() {
+        createTopics(Application.builder()
+                .addOutput(OUTPUT)
+                .addInput(
+                        ROWS_TOPIC,
+                        Processors.declareTable(
+                                task -> record -> task.getOutput(OUTPUT).emit("", record.getKey()))));
+        interruptLoad();
+        resumeLoad();
+
+        assertThat(readResults()).containsExactly("deleted");
+        assertThatThrownBy(worker::throwNextHalt).hasMessageContaining("delete.retention.ms");
+    }
+
+    @Test
+    void customLoadThatAnotherCallHasFollowedHalts() {
+        createTopics(createCustomTableBuilder()
+                .addInput(
+                        INPUT,
+                        InputMode.UNTIMED,
+                        task -> record -> task.getKeyValueStore(TABLE).put("event", "")));
+        cluster.append(createEvent(0));
+        interruptLoad();
+        resumeLoad();
+
+        assertThatThrownBy(worker::throwNextHalt).hasMessageContaining("delete.retention.ms");
+    }
+
+    @Test
+    void restartThatOutlastsTheRetentionReportsItsStallUntilThatIsRaised() {
+        createTopics(createCustomTableBuilder());
+        appendRowsWithGaps(0);
+        cluster.setTombstoneRetentionMs(0);
+        startWorker();
+        scheduler.runFor(60_000);
+
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+        assertThat(worker.getStatus().report().copies().get(0).stall().detail())
+                .contains("delete.retention.ms", ROWS.topic());
+
+        cluster.setTombstoneRetentionMs(100 * RETENTION_MS);
+        scheduler.runFor(120_000);
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+        assertThat(readKeys().join()).hasSize(2_000);
+        assertThat(worker.getStatus().report().copies().get(0).stall()).isNull();
+    }
+
+    @Test
+    @KnownBug("delete.retention.ms")
+    void firstLoadOfACustomTableBesideAWindowedSetCausesNoHalt() {
+        createTopics(createCustomTableBuilder()
+                .addStore(WindowedSetSpec.of("seen", Serdes.String(), Serdes.String(), Duration.ofDays(1))));
+        interruptLoad();
+        resumeLoad();
+
+        assertThatCode(worker::throwNextHalt).doesNotThrowAnyException();
+    }
+
+    private static ApplicationBuilder createCustomTableBuilder() {
+        return Application.builder()
+                .addStore(TABLE)
+                .addInput(
+                        ROWS_TOPIC,
+                        Processors.declareTable(task ->
+                                record -> task.getKeyValueStore(TABLE).put(record.requireKey(), record.getValue())));
     }
 
     private static ApplicationBuilder createTableBuilder() {
@@ -164,7 +272,11 @@ class FirstTableLoadTest {
     }
 
     private static ApplicationBuilder createJoinBuilder() {
-        return createTableBuilder().addOutput(OUTPUT).addInput(INPUT, task -> record -> {
+        return addJoin(createTableBuilder());
+    }
+
+    private static ApplicationBuilder addJoin(ApplicationBuilder builder) {
+        return builder.addOutput(OUTPUT).addInput(INPUT, task -> record -> {
             var keys = task.getKeyValueStore(TABLE).scan(null, null).map(Map.Entry::getKey);
             task.getOutput(OUTPUT).emit("", keys.toList().toString());
         });

@@ -144,7 +144,7 @@ class ExpiredTombstoneTest {
     }
 
     @Test
-    void firstLoadThatOutlastsTheRetentionHalts() {
+    void firstLoadThatOutlastsTheRetentionLeavesNoDeletedRow() {
         SimulatedTransaction transaction = deployment.cluster.beginTransaction();
         transaction.append(createRow("kept", "1"));
         deployment.deploy(JOIN, 0);
@@ -156,7 +156,8 @@ class ExpiredTombstoneTest {
         connection.setRoutesDown(route -> false);
         deployment.scheduler.runFor(60_000);
 
-        assertHalt();
+        assertThat(joinRecord()).containsExactly("[kept=1, new=2]");
+        assertThat(deployment.readControl().getTask(0).halt()).isNull();
     }
 
     @Test

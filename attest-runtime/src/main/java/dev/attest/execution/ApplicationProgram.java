@@ -229,6 +229,9 @@ public final class ApplicationProgram implements Program {
     /** Calls {@code function} with the typed view of {@code reader}, which holds the state at {@code commit}, or is empty if that is null. The view is invalid afterwards. */
     public <T> T readCommittedState(
             StateReader reader, @Nullable CommitPoint commit, Function<CommittedState, T> function) {
+        if (commit != null && FirstLoadRestart.isClearing(commit.header().progress())) {
+            throw new IllegalStateException("the tables are being loaded again");
+        }
         for (Application.InputBinding<?, ?> input : application.inputs()) {
             String topic = input.topic().resolveName(topics.applicationId());
             if (commit != null

@@ -30,6 +30,10 @@ public record EpochCorrection(long beforeMs, long afterMs) {
         return field == null ? Collections.emptySortedMap() : field.corrections();
     }
 
+    static InputProgress removeField(InputProgress progress) {
+        return progress.withFields(progress.fields().withoutField(FIELD.tag()));
+    }
+
     static InputProgress saveField(InputProgress progress, SortedMap<String, EpochCorrection> corrections) {
         return corrections.isEmpty() ? progress : progress.withField(FIELD, new ByStore(corrections));
     }

@@ -135,6 +135,10 @@ final class StagedOutputs extends RecordTransaction.Participant {
         return true;
     }
 
+    boolean hasRecords() {
+        return !records.isEmpty();
+    }
+
     long getStagedBytes() {
         return records.getMarkedBytes();
     }

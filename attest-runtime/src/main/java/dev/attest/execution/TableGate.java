@@ -7,6 +7,7 @@ import dev.attest.log.PositionLostException;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Stall;
 import dev.attest.store.InputProgress;
+import dev.attest.store.StoreDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,12 +26,19 @@ final class TableGate implements AutoCloseable {
     private final TaskScope scope;
     private final ExecutionContext context;
     private final GapChecks gapChecks;
+    private final FirstLoadRestart restart;
     private final boolean isOrdered;
     private boolean isStarted;
     private boolean hasWritten;
 
     /** {@code isOrdered} says that each reader of a table waits for it by logical time. */
-    TableGate(List<InputRunner<?, ?>> inputs, boolean isOrdered, TaskScope scope, ExecutionContext context) {
+    TableGate(
+            List<InputRunner<?, ?>> inputs,
+            List<StoreDefinition> definitions,
+            boolean isOrdered,
+            TaskScope scope,
+            ExecutionContext context) {
+        restart = new FirstLoadRestart(inputs, definitions, isOrdered, scope, context);
         this.scope = scope;
         this.context = context;
         this.isOrdered = isOrdered;
@@ -57,8 +65,15 @@ final class TableGate implements AutoCloseable {
         return gapChecks;
     }
 
+    FirstLoadRestart getRestart() {
+        return restart;
+    }
+
     /** Returns whether the next slice must be {@link #runSlice}. It precedes each slice of input. */
     boolean pollReload() {
+        if (restart.isClearing()) {
+            return true;
+        }
         boolean isReloading = false;
         for (Table table : tables) {
             if (!isStarted) {
@@ -75,6 +90,9 @@ final class TableGate implements AutoCloseable {
 
     /** Returns whether it did any work. */
     boolean runSlice() {
+        if (restart.isClearing()) {
+            return restart.runSlice();
+        }
         Table table = Objects.requireNonNull(findReloadingTable());
         TableReload reload = Objects.requireNonNull(table.reload);
         if (context.clock().getMonotonicMs() < table.nextReloadMs) {
@@ -92,7 +110,7 @@ final class TableGate implements AutoCloseable {
 
     /** Returns whether a reload has staged anything since the last {@link #saveAttributes}. */
     boolean hasWritten() {
-        return hasWritten;
+        return hasWritten || restart.hasWritten();
     }
 
     /**
@@ -103,6 +121,7 @@ final class TableGate implements AutoCloseable {
      */
     void admitRecord(InputRunner<?, ?> input) {
         gapChecks.beginCall(input);
+        restart.beginCall(input);
         if (tables.isEmpty()) {
             return;
         }
@@ -121,6 +140,7 @@ final class TableGate implements AutoCloseable {
     /** Like {@link #admitRecord}, for a handler of timers or windows whose stream time is {@code timeMs}. */
     void admitHandler(long timeMs) {
         gapChecks.beginCall(null);
+        restart.beginCall(null);
         admitCall(null, timeMs);
     }
 
@@ -194,7 +214,7 @@ final class TableGate implements AutoCloseable {
     Stall findStall(long nowMs) {
         Table table = findReloadingTable();
         if (table == null) {
-            return null;
+            return restart.findStall(nowMs);
         }
         return table.reloadCount == 0
                 ? new Stall(Stall.Cause.RESTORING, "a table is being compared with its topics", 0)

@@ -24,6 +24,8 @@ public final class TableLoad {
 
     private boolean isReloadDue;
     private boolean hasReachedEnd;
+    private boolean hasCaughtUp;
+    private boolean hasFailedAtGap;
 
     /** Below this position the store can lack a row whose record was compacted because of a later one. */
     private long completeOffset;
@@ -91,7 +93,18 @@ public final class TableLoad {
     /** Follows a gap that can hide a tombstone, and returns whether the task may pass it. */
     boolean tryScheduleReload() {
         isReloadDue = isFirstLoad;
+        hasFailedAtGap = !isReloadDue;
         return isReloadDue;
+    }
+
+    /** Returns whether {@link #tryScheduleReload} has refused a gap. */
+    boolean hasFailedAtGap() {
+        return hasFailedAtGap;
+    }
+
+    /** Returns whether this execution has reached a recent end offset of the table. */
+    boolean hasCaughtUp() {
+        return hasCaughtUp;
     }
 
     boolean isReloadDue() {
@@ -106,6 +119,7 @@ public final class TableLoad {
     /** The task has reached an end offset of the table, which it has requested recently if {@code isRecent}. */
     void recordEnd(boolean isRecent) {
         hasReachedEnd = isReloadDue;
+        hasCaughtUp |= isRecent;
         isFirstLoad &= isReloadDue || !isRecent;
     }
 

@@ -4,6 +4,7 @@ import dev.attest.api.Application;
 import dev.attest.api.InputMode;
 import dev.attest.api.Partitioning;
 import dev.attest.log.LogReader;
+import dev.attest.log.PositionLostException;
 import dev.attest.log.Topics;
 import dev.attest.program.AppliedSettings;
 import dev.attest.program.CallTimeoutException;
@@ -87,7 +88,7 @@ final class TaskExecution implements Execution {
                     definitions,
                     deadLetters);
         }
-        tables = new TableGate(inputs, isOrdered, scope, context);
+        tables = new TableGate(inputs, definitions, isOrdered, scope, context);
         // Starts the first reading of the brokers' clock together with the first fetch.
         var unused = context.queries().getBrokerTimeLowerBoundMs();
     }
@@ -159,6 +160,11 @@ final class TaskExecution implements Execution {
             }
             scope.setRemovalApplied(false);
             return order.runSlices() || hasWorked;
+        } catch (PositionLostException e) {
+            if (!tables.getRestart().tryRestart(e)) {
+                throw e;
+            }
+            return true;
         } finally {
             scope.getAccess().exit();
         }
@@ -240,7 +246,9 @@ final class TaskExecution implements Execution {
 
     @Override
     public boolean needsRestart() {
-        if (scope.getInputLayout().isOutdated() || erasures.needsRestart()) {
+        if (scope.getInputLayout().isOutdated()
+                || erasures.needsRestart()
+                || tables.getRestart().isCleared()) {
             return true;
         }
         for (InputRunner<?, ?> input : inputs) {
@@ -314,6 +322,7 @@ final class TaskExecution implements Execution {
         }
         drainedProgress = SkippedInput.removePassed(drainedProgress);
         drainedProgress = scope.getMigrations().saveField(Lookback.removePassed(drainedProgress));
+        drainedProgress = tables.getRestart().saveProgress(drainedProgress);
         slices.setUndrainedWork(false);
         inputs.forEach(input -> input.getQueue().markPosition());
         return new Staged(

@@ -68,6 +68,14 @@ public final class TaskTime {
                 : 0;
     }
 
+    /** Returns {@code progress} with the times of a task that has processed nothing. */
+    static InputProgress removeTimes(InputProgress progress) {
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX) || name.equals(PENDING_ATTRIBUTE_NAME));
+        return EpochCorrection.removeField(
+                new InputProgress(progress.positions(), 0, progress.topicIds(), attributes, progress.fields()));
+    }
+
     /** Returns the times of a query, which reads each store as of the last call of its operator. */
     static TaskTime readCommitted(InputProgress progress) {
         TaskTime time = new TaskTime(progress, null);
