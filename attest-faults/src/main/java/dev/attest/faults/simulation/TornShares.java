@@ -102,9 +102,6 @@ final class TornShares {
         }
         authors.put(task, author);
         contents.keySet().removeIf(isCommitted);
-        if (contents.containsKey(changelog)) {
-            history.addTornCommit(task, author);
-        }
         if (!contents.isEmpty()) {
             tornShares.put(task, new Share(author, outputs, contents));
         }

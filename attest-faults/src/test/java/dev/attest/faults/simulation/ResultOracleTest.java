@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -130,14 +131,29 @@ class ResultOracleTest extends LoadedFleetTestBase {
                 new SimulatedTransactionLog.Conflict(false, partition -> !partition.equals(output.getName())));
         producer.appendTo(0);
         OffsetRange range = new OffsetRange(offset, offset + 1);
-        fetched.get(0).onFetch(input.getName(), range, input.readCommitted(offset));
+        fetched.get(0).onFetch(input.getName(), range, input.getLeaderEpoch(), input.readCommitted(offset));
         assertThat(scheduler.runUntil(() -> !output.readCommitted(outputOffset).isEmpty(), 20_000))
                 .isTrue();
 
         // The worker's next fetch follows a lost tail.
-        fetched.get(0).onFetch(input.getName(), range, List.of());
+        fetched.get(0).onFetch(input.getName(), range, input.getLeaderEpoch() + 1, List.of());
         runFor(20_000);
 
+        assertThat(listDifferences()).isEmpty();
+    }
+
+    @Test
+    void unreadRecordIsRequiredForAsLongAsItsMirrorHasIt() {
+        long offset = input.getOffsets().end();
+        producer.appendTo(0);
+        ConsumerRecord<byte[], byte[]> original = input.readCommitted(offset).get(0);
+        environment.cluster().createTopic(original.topic(), 1, 1 << 20);
+        SimulatedPartition mirror = environment.getPartition(original.topic(), 0);
+        environment.cluster().append(new ProducerRecord<>(original.topic(), 0, original.key(), original.value()));
+        oracle.addCopy(mirror.readCommitted(0).get(0), original);
+        assertThat(listDifferences()).singleElement().asString().startsWith("the state lacks offset 0");
+
+        mirror.truncateTo(0);
         assertThat(listDifferences()).isEmpty();
     }
 

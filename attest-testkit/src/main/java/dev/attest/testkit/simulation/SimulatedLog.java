@@ -42,10 +42,14 @@ import org.jspecify.annotations.Nullable;
 /** One process's view of a {@link SimulatedCluster}. Futures complete on the thread that runs the scheduler. */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks forward each outcome to the future that the caller holds.
 public final class SimulatedLog implements Log {
-    /** Observes the committed records of each range of offsets that a cursor of this process receives. */
+    /** Observes the committed records of each range of offsets that a cursor of this process receives, and the leader epoch of its end. */
     @FunctionalInterface
     public interface FetchListener {
-        void onFetch(TopicPartition partition, OffsetRange range, List<ConsumerRecord<byte[], byte[]>> records);
+        void onFetch(
+                TopicPartition partition,
+                OffsetRange range,
+                int leaderEpoch,
+                List<ConsumerRecord<byte[], byte[]>> records);
     }
 
     static final long DELIVERY_TIMEOUT_MS = 3_000;
@@ -60,7 +64,7 @@ public final class SimulatedLog implements Log {
     private final Set<Runnable> closeActions = new LinkedHashSet<>();
     private BiConsumer<ProducerRecord<byte[], byte[]>, Long> appendListener = (record, offset) -> {};
     private Supplier<List<String>> unsafeSettings;
-    private FetchListener fetchListener = (partition, range, records) -> {};
+    private FetchListener fetchListener = (partition, range, leaderEpoch, records) -> {};
     private double failFastProbability;
     private List<String> transactionalTopics = List.of();
     private final Map<TopicPartition, OffsetRange> frozenOffsets = new HashMap<>();

@@ -259,6 +259,7 @@ final class SimulatedReader implements LogReader {
                                 new OffsetRange(
                                         Math.max(0, position.offset()),
                                         batch.next().offset()),
+                                batch.next().leaderEpoch(),
                                 fetched.records());
                 batches.add(batch);
                 position = batch.next();

@@ -4,6 +4,7 @@ import dev.attest.control.WorkerId;
 import dev.attest.faults.simulation.workload.Result;
 import dev.attest.faults.simulation.workload.TaskModel;
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHash;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
@@ -55,8 +56,6 @@ public final class History {
 
     private record CommitOffset(int partition, CommitHash hash, long offset) {}
 
-    private record TornCommit(int partition, @Nullable UUID sessionId) {}
-
     /** One of the two highest bits marks a position of a former topic, whose successor is read from its start. */
     private static final long MIN_FORMER_OFFSET = 1L << 61;
 
@@ -70,7 +69,6 @@ public final class History {
     private final Set<CommitOffset> commitOffsets = new HashSet<>();
     private final Map<UUID, WorkerId> workersBySession = new LinkedHashMap<>();
     private final Map<WorkerId, FetchedRecords> fetchedRecords = new HashMap<>();
-    private final Map<TornCommit, FetchedRecords> fetchedBeforeTear = new HashMap<>();
     private final Map<UUID, Long> operatorClaimOffsets = new HashMap<>();
     private long unprocessedCount;
     private boolean isLogDamaged;
@@ -205,7 +203,6 @@ public final class History {
     public void addCommit(Event.Committed event) {
         int partition = event.partition();
         Step parent = findParent(partition, event.commit());
-        FetchedRecords tornRecords = fetchedBeforeTear.remove(new TornCommit(partition, event.sessionId()));
         SortedMap<String, List<ConsumerRecord<byte[], byte[]>>> covered = new TreeMap<>();
         for (TopicPartition input : listInputPartitions(partition)) {
             String topic = input.topic();
@@ -216,27 +213,18 @@ public final class History {
             if (to < from) {
                 throw new AssertionError("the position in " + input + " goes back from " + from + " to " + to);
             }
-            var available = isLogDamaged
-                    ? Objects.requireNonNull(
-                                    tornRecords != null
-                                            ? tornRecords
-                                            : fetchedRecords.get(workersBySession.get(event.sessionId())))
-                            .getRecords(input)
-                    : getInputs(topic, input.partition());
-            List<ConsumerRecord<byte[], byte[]>> records =
-                    List.copyOf(available.subMap(from, to).values());
+            InputPosition position =
+                    event.commit().header().progress().positions().get(name);
+            List<ConsumerRecord<byte[], byte[]>> records = isLogDamaged
+                    ? Objects.requireNonNull(fetchedRecords.get(workersBySession.get(event.sessionId())))
+                            .listRecords(
+                                    input, new OffsetRange(from, to), position == null ? -1 : position.leaderEpoch())
+                    : List.copyOf(
+                            getInputs(topic, input.partition()).subMap(from, to).values());
             covered.put(name, records);
             unprocessedCount -= records.size();
         }
         addStep(partition, new Step(event.commit(), parent, covered, event.outputs()));
-    }
-
-    /** Keeps the input of a commit that the changelog has aborted. Its worker can fetch other records at those offsets before the repair. */
-    public void addTornCommit(int partition, UUID sessionId) {
-        FetchedRecords records = fetchedRecords.get(workersBySession.get(sessionId));
-        if (records != null) {
-            fetchedBeforeTear.putIfAbsent(new TornCommit(partition, sessionId), records.copy());
-        }
     }
 
     /** Returns false unless a repair has written an earlier {@code commit} again, after damage had aborted or lost it. */

@@ -65,6 +65,10 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     private final Acceptances acceptances = new Acceptances();
     private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> committedInputs = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, ConsumerRecord<byte[], byte[]>> originals = new HashMap<>();
+
+    /** Their copies stand for them, so that a mirror can lose its tail like any input. */
+    private final Set<ConsumerRecord<byte[], byte[]>> copiedInputs = new HashSet<>();
+
     private final Map<ConsumerRecord<byte[], byte[]>, Long> writeTimesMs = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, Content> contents = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, Step> writingSteps = new HashMap<>();
@@ -152,6 +156,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     /** Makes a mirror's {@code copy} count as the same input as {@code original}. */
     public void addCopy(ConsumerRecord<byte[], byte[]> copy, ConsumerRecord<byte[], byte[]> original) {
         originals.put(copy, getOriginal(original));
+        copiedInputs.add(original);
     }
 
     /** Lets acceptances excuse only the input that Kafka no longer has. */
@@ -235,7 +240,8 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             }
             Stream.concat(
                             history.listInputPartitions(task).stream()
-                                    .flatMap(input -> readers.readRecords(input).stream()),
+                                    .flatMap(input -> readers.readRecords(input).stream())
+                                    .filter(input -> !copiedInputs.contains(input)),
                             confirmedImports.values().stream()
                                     .flatMap(List::stream)
                                     .filter(input -> input.partition() == task))
