@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import java.util.TreeMap;
 import dev.attest.execution.HandoverState;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -53,6 +54,7 @@ final class MigrationCommands {
     private final PaymentsWorkload payments;
     private final String applicationId;
     private final PrintWriter output;
+    private final Map<String, List<String>> unfinishedImports = new TreeMap<>();
     private int fileCount;
     private boolean isLogDamaged;
 
@@ -73,10 +75,10 @@ final class MigrationCommands {
     /** Imports new totals, and ends a pending cut-over. After damage, which no worker need have found yet, the import may fail. */
     void importTotals(boolean awaitsCutover, boolean isLogDamaged) {
         this.isLogDamaged = isLogDamaged;
-        useFile(
-                formatFileName(fileCount++),
-                payments.createImportLines(),
-                (file, directory) -> runCommands(file, directory, awaitsCutover));
+        String name = formatFileName(fileCount++);
+        List<String> lines = payments.createImportLines();
+        unfinishedImports.put(name, lines);
+        useFile(name, lines, (file, directory) -> runCommands(file, directory, awaitsCutover));
     }
 
     /** Passes a file with {@code lines} and a temporary directory to {@code action}. */
@@ -115,15 +117,33 @@ final class MigrationCommands {
     private void runCommands(Path file, Path progressDirectory, boolean awaitsCutover) {
         var request = createImportRequest(List.of(file), progressDirectory);
         boolean mayStayOpen = !awaitsCutover && scheduler.drawChance(0.2);
-        runCommand("import", cluster -> Importer.importFiles(cluster, request, output), mayStayOpen);
+        runCommand("import", cluster -> importFile(cluster, request), mayStayOpen);
         if (awaitsCutover) {
 
             runCommand("cutover", createCutover(null, List.of(file), Set.of()), /* mayStayOpen= */ false);
         }
     }
 
+    private void importFile(Cluster cluster, Importer.Request request) throws IOException, InterruptedException {
+        Importer.importFiles(cluster, request, output);
+        request.files().forEach(file -> unfinishedImports.remove(file.toString()));
+    }
+
+    /** An import that was killed after the cut-over has no receipt, so only its repeat closes it for a task that is held again. */
+    private void repeatUnfinishedImports() {
+        new TreeMap<>(unfinishedImports)
+                .forEach((name, lines) -> useFile(name, lines, (file, directory) -> {
+                    long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
+                    tryProcess(
+                            "import",
+                            cluster -> importFile(cluster, createImportRequest(List.of(file), directory)),
+                            isWrite -> scheduler.getMonotonicMs() > deadlineMs);
+                }));
+    }
+
     /** Starts the tasks that have lost their cut-over with their state at the first retained input, and accepts each plan. */
     void repeatCutover(History history) {
+        repeatUnfinishedImports();
         List<String> lines = new ArrayList<>(List.of("partition,next_offset"));
         environment.cluster().listPartitions().stream()
                 .filter(input -> input.getName().topic().equals(PaymentsWorkload.INPUT_TOPIC))
