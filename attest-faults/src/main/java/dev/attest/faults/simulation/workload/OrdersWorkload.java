@@ -24,6 +24,9 @@ public final class OrdersWorkload implements Workload {
     /** The last sale with each partition, offset and content. */
     private final Map<List<Object>, ConsumerRecord<byte[], byte[]>> sales = new HashMap<>();
 
+    /** Also those that a tear has aborted. If the stage loses that marker, the audit writes the changelog's commit marker. */
+    private final Map<List<Object>, ConsumerRecord<byte[], byte[]>> decidedSales = new HashMap<>();
+
     private boolean isLogDamaged;
 
     public OrdersWorkload(Scheduler scheduler) {
@@ -78,10 +81,21 @@ public final class OrdersWorkload implements Workload {
     @Override
     public void observeInput(ConsumerRecord<byte[], byte[]> record) {
         if (record.topic().equals(OrdersModel.SALES_TOPIC)) {
-            sales.put(List.of(record.partition(), record.offset(), Result.describeRecord(record)), record);
+            sales.put(createKey(record), record);
         } else {
             timestamps.addRecord(record);
         }
+    }
+
+    @Override
+    public void observeOutput(ConsumerRecord<byte[], byte[]> record) {
+        if (record.topic().equals(OrdersModel.SALES_TOPIC)) {
+            decidedSales.put(createKey(record), record);
+        }
+    }
+
+    private static List<Object> createKey(ConsumerRecord<byte[], byte[]> sale) {
+        return List.of(sale.partition(), sale.offset(), Result.describeRecord(sale));
     }
 
     @Override
@@ -99,7 +113,7 @@ public final class OrdersWorkload implements Workload {
         String[] fields = new String(traceLine.value(), UTF_8).split("[|:]", -1);
         return fields[0].equals(OrdersModel.SALES_TOPIC)
                 ? Stream.of(Objects.requireNonNull(
-                        sales.get(List.<Object>of(traceLine.partition(), Long.parseLong(fields[1]), fields[3])),
+                        (isLogDamaged ? decidedSales : sales).get(List.<Object>of(traceLine.partition(), Long.parseLong(fields[1]), fields[3])),
                         () -> "no transaction has committed the sale " + fields[3] + " at offset " + fields[1]))
                 : Stream.empty();
     }
