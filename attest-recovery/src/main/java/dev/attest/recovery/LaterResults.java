@@ -44,6 +44,7 @@ record LaterResults(DamagedLog log, ResultFormat format, List<InputProgress> pro
                         .orElse(InputProgress.INITIAL))
                 .toList();
         if (format == null || !format.storeNames().equals(storeNames)) {
+            LostCommits.haltAfterElections(log);
             return;
         }
         LaterResults results = new LaterResults(log, format, progressByTask);

@@ -246,6 +246,21 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
                                 || !log.findLostResults(partition).isEmpty()));
     }
 
+    /**
+     * After the loss of the control topic, halts each task that can have lost commits, in a job whose results name no input. No worker has searched its shared outputs
+     * meanwhile, and the other tasks will truncate the changelogs that such a search needs.
+     */
+    static void haltAfterElections(DamagedLog log) {
+        for (int task = 0; task < log.getSource().getPartitionCount(); task++) {
+            if (log.findCause(task) == null && hasLaterElection(log, task) && mayHaveLostCommits(log, task)) {
+                log.addHalt(new ControlRecord.Halt(
+                        task,
+                        "the control topic is lost, and the changelog has had an election that can have lost commits",
+                        new HaltCause.LostCommits()));
+            }
+        }
+    }
+
     /** Precedes an operator's commit, which supersedes the evidence for {@link #mayHaveLostCommits}. */
     static void preserveEvidence(DamagedLog log, int partition) {
         if (mayHaveLostCommits(log, partition)) {

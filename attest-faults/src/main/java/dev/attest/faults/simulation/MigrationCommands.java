@@ -1,6 +1,5 @@
 package dev.attest.faults.simulation;
 
-import java.util.TreeMap;
 import dev.attest.execution.HandoverState;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;

@@ -9,12 +9,14 @@ import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.Workload;
+import dev.attest.recovery.Recovery;
 import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +135,30 @@ class StageOrphanTest extends LoadedFleetTestBase {
                                 new History(environment.workload(), PARTITION_COUNT),
                                 StateDisk.createEmpty(1))
                         .runAction(log -> Resume.clearHalts(log, List.of(0), ResultPolicy.EXACT)))
+                .hasMessageContaining("Task 0, unverified results");
+    }
+
+    @Test
+    void lostControlTopicLeavesTheResultsAfterAnElectionUnverified() {
+        startWorkers(1, 0, PARTITION_COUNT, 5_000);
+        producer.stop();
+        runFor(40_000);
+        long changelogEnd = getChangelog().getOffsets().end();
+        long outputEnd = environment.getPartition("output", 0).getOffsets().end();
+        producer.appendTo(0);
+        runFor(500);
+        stopWorker();
+        getChangelog().truncateTo(changelogEnd);
+        environment.getPartition("output", 0).truncateTo(outputEnd);
+        environment.cluster().getGroupOffsets().clear();
+        environment.cluster().createTopic(environment.getTopics().getControl().topic(), 1, 1 << 20);
+
+        assertThatThrownBy(() -> new RecoverProcess(
+                                environment,
+                                fleet,
+                                new History(environment.workload(), PARTITION_COUNT),
+                                StateDisk.createEmpty(1))
+                        .runCommand(Set.of(), Recovery::resumeTasks))
                 .hasMessageContaining("Task 0, unverified results");
     }
 

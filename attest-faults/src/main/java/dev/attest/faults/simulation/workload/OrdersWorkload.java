@@ -113,7 +113,8 @@ public final class OrdersWorkload implements Workload {
         String[] fields = new String(traceLine.value(), UTF_8).split("[|:]", -1);
         return fields[0].equals(OrdersModel.SALES_TOPIC)
                 ? Stream.of(Objects.requireNonNull(
-                        (isLogDamaged ? decidedSales : sales).get(List.<Object>of(traceLine.partition(), Long.parseLong(fields[1]), fields[3])),
+                        (isLogDamaged ? decidedSales : sales)
+                                .get(List.<Object>of(traceLine.partition(), Long.parseLong(fields[1]), fields[3])),
                         () -> "no transaction has committed the sale " + fields[3] + " at offset " + fields[1]))
                 : Stream.empty();
     }
