@@ -54,8 +54,9 @@ final class MigrationCommands {
     private final PaymentsWorkload payments;
     private final String applicationId;
     private final PrintWriter output;
-    private final Map<String, List<String>> unfinishedImports = new TreeMap<>();
+    private final Map<String, List<String>> linesByFileName = new TreeMap<>();
     private int fileCount;
+    private boolean hasOpenImport;
     private boolean isLogDamaged;
 
     MigrationCommands(Simulation simulation, PaymentsWorkload payments) {
@@ -77,7 +78,7 @@ final class MigrationCommands {
         this.isLogDamaged = isLogDamaged;
         String name = formatFileName(fileCount++);
         List<String> lines = payments.createImportLines();
-        unfinishedImports.put(name, lines);
+        linesByFileName.put(name, lines);
         useFile(name, lines, (file, directory) -> runCommands(file, directory, awaitsCutover));
     }
 
@@ -117,38 +118,35 @@ final class MigrationCommands {
     private void runCommands(Path file, Path progressDirectory, boolean awaitsCutover) {
         var request = createImportRequest(List.of(file), progressDirectory);
         boolean mayStayOpen = !awaitsCutover && scheduler.drawChance(0.2);
-        runCommand("import", cluster -> importFile(cluster, request), mayStayOpen);
+        runCommand("import", cluster -> Importer.importFiles(cluster, request, output), mayStayOpen);
         if (awaitsCutover) {
 
             runCommand("cutover", createCutover(null, List.of(file), Set.of()), /* mayStayOpen= */ false);
         }
     }
 
-    private void importFile(Cluster cluster, Importer.Request request) throws IOException, InterruptedException {
-        Importer.importFiles(cluster, request, output);
-        request.files().forEach(file -> unfinishedImports.remove(file.toString()));
-    }
-
-    /** An import that was killed after the cut-over has no receipt, so only its repeat closes it for a task that is held again. */
-    private void repeatUnfinishedImports() {
-        new TreeMap<>(unfinishedImports)
-                .forEach((name, lines) -> useFile(name, lines, (file, directory) -> {
-                    long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
-                    tryProcess(
-                            "import",
-                            cluster -> importFile(cluster, createImportRequest(List.of(file), directory)),
-                            isWrite -> scheduler.getMonotonicMs() > deadlineMs);
-                }));
+    /** Closes each import that was killed after the cut-over, or whose end a task has lost. Neither has a receipt. */
+    private void repeatImports() {
+        linesByFileName.forEach((name, lines) -> useFile(name, lines, (file, directory) -> {
+            long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
+            tryProcess(
+                    "import",
+                    cluster -> Importer.importFiles(cluster, createImportRequest(List.of(file), directory), output),
+                    isWrite -> scheduler.getMonotonicMs() > deadlineMs);
+        }));
     }
 
     /** Starts the tasks that have lost their cut-over with their state at the first retained input, and accepts each plan. */
     void repeatCutover(History history) {
-        repeatUnfinishedImports();
         List<String> lines = new ArrayList<>(List.of("partition,next_offset"));
         environment.cluster().listPartitions().stream()
                 .filter(input -> input.getName().topic().equals(PaymentsWorkload.INPUT_TOPIC))
                 .forEach(input -> lines.add(input.getName().partition() + "," + findStartOffset(history, input)));
         useFile("/positions.csv", lines, this::repeatCutover);
+        if (hasOpenImport) {
+            repeatImports();
+            useFile("/positions.csv", lines, this::repeatCutover);
+        }
     }
 
     /** A task whose cut-over is unfinished accepts only the start that it has, which the command's refusal names. */
@@ -167,6 +165,7 @@ final class MigrationCommands {
     }
 
     private void repeatCutover(Path positions, Path directory) {
+        hasOpenImport = false;
         Set<String> acceptedHashes = new HashSet<>();
         long deadlineMs = scheduler.getMonotonicMs() + DAMAGED_TIMEOUT_MS;
         tryProcess(
@@ -182,6 +181,7 @@ final class MigrationCommands {
                             createCutover(positions, List.of(), acceptedHashes).run(cluster);
                             return;
                         } catch (RuntimeException e) {
+                            hasOpenImport = String.valueOf(e.getMessage()).contains("run it again");
                             Matcher hash = ACCEPTANCE.matcher(String.valueOf(e.getMessage()));
                             if (!hash.find() || !acceptedHashes.add(hash.group(1))) {
                                 throw e;
