@@ -527,7 +527,7 @@ final class PositionPlan {
         if (task.lacksResults(log, progress)) {
             planMissingResults(task, partitions);
         } else {
-            checkResultsOfDeletedInput(task, resultsEnd);
+            checkResultsOfDeletedInput(task, Math.max(handoverEnd, findEndOfOwnResults(task)));
         }
         return true;
     }
@@ -567,6 +567,18 @@ final class PositionPlan {
                         && hasLaterResult(task, unread.offset())
                 ? unread.offset()
                 : offset;
+    }
+
+    /** Returns the input offset after the last result of the history that the state has read. */
+    private long findEndOfOwnResults(TaskResults task) {
+        long divergence = findReplayStart(task);
+        if (divergence == FormerPositions.getOffset(progress, task.getName())) {
+            return task.getEndOffset();
+        }
+        RecordSummary own = task.results().findRecord(task.countResultsFrom(divergence));
+        return own == null || task.former().isLastResult(own)
+                ? divergence
+                : Math.max(divergence, own.inputOffset() + 1);
     }
 
     /** The input can have lost its end again, so the last result need not have its record. */

@@ -204,8 +204,9 @@ record Rewind(
         InputProgress empty = InputProgress.INITIAL
                 .withPositions(positions)
                 .withTopicIds(first.progress().topicIds());
-        // The reseed of a recreated changelog has no parent either.
+        // The reseed of a recreated or emptied changelog has no parent either.
         if (!first.parentHash().equals(CommitHash.NONE)
+                || log.getSource().getOffsets(log.getTask(input)).start() > 0
                 || log.getRecovery(log.getTask(input)).formerTopicIds().isPresent()
                 || hasAncestor(first)
                 || !isTarget.test(empty, -1L)

@@ -7,6 +7,7 @@ import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.HaltNote;
+import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.Loss;
@@ -139,6 +140,30 @@ class IncompleteEvidenceTest extends PlanTestBase {
         recoverDisk();
 
         assertThat(changelog.getOffsets().end()).isEqualTo(endOffset);
+    }
+
+    @Test
+    void resultsOfALaterHistoryDoNotCoverTheLostTailThatADiskHasRead() {
+        SimulatedPartition payments = environment.getPartition(input, 0);
+        long inputOffset = payments.getOffsets().end();
+        long outputOffset = output.getOffsets().end();
+        StateDisk older = machine.getDisk().copy(2);
+        processPayment("lost", 1);
+        StateDisk fork = machine.getDisk().copy(3);
+        payments.truncateTo(inputOffset);
+        output.truncateTo(outputOffset);
+        changelog.truncateTo(keptEndOffset);
+        environment.cluster().getGroupOffsets().clear();
+        machine.replaceDisk(older);
+        processPayment("replacement", 10);
+        recreateTopic(changelog.getName().topic());
+        machine.replaceDisk(fork);
+        recoverDisk();
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .filteredOn(loss -> loss.kind() == Loss.Kind.MISSING_RESULTS)
+                .flatExtracting(Loss::inputs)
+                .contains(new InputRange(input, 0, inputOffset, inputOffset + 1));
     }
 
     @Test

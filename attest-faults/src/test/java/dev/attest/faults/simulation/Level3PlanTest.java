@@ -2,7 +2,11 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.Loss;
+import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.Recovery;
 import dev.attest.store.FeatureLevel;
 import org.junit.jupiter.api.Test;
@@ -50,5 +54,24 @@ class Level3PlanTest extends PlanTestBase {
         assertThat(acceptEveryPlan(Recovery::resumeTasks))
                 .flatExtracting(Loss::inputs)
                 .anyMatch(range -> range.startOffset() <= inputOffset && range.endOffset() >= inputOffset + 6);
+    }
+
+    @Test
+    void reseedOfAnEmptiedChangelogIsNoFirstCommit() {
+        deleteChangelogRecords();
+        var unused = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(new ControlRecord.Level(FeatureLevel.LEVEL_4));
+        runFor(1_000);
+        output.truncateTo(output.getOffsets().end() - 3);
+        acceptEveryPlan(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+
+        acceptEveryPlan(Recovery::resumeTasks);
+
+        try (ChangelogSource source = createProcess().openChangelog()) {
+            assertThat(source.findLastCommit(0).record().getHeader().progress().positions())
+                    .containsEntry(
+                            input, readDiskCommit().progress().positions().get(input));
+        }
     }
 }
