@@ -125,6 +125,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
         for (ConsumerRecord<byte[], byte[]> record : records) {
             if (topics.outputs().contains(record.topic())) {
                 writeTimesMs.put(record, scheduler.getMonotonicMs());
+                if (sessionId != null) {
+                    attributeRepair(record);
+                }
             }
             if (getPartition(record).equals(topics.getControl())
                     && record.value() != null
@@ -141,6 +144,17 @@ public final class ResultOracle implements SimulatedCluster.Listener {
                 committedInputs
                         .computeIfAbsent(getPartition(record), name -> new ArrayList<>())
                         .add(record);
+            }
+        }
+    }
+
+    /** The repair of a tear writes results of the task's last commit, whose event has named only the aborted copies. */
+    private void attributeRepair(ConsumerRecord<byte[], byte[]> record) {
+        Content content = getContent(record);
+        if (!content.writingSteps.isEmpty()) {
+            Step last = history.getLastStep(content.route.task());
+            if (content.writingSteps.contains(last)) {
+                writingSteps.putIfAbsent(record, last);
             }
         }
     }
