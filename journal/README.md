@@ -217,6 +217,7 @@ Each file is one design decision or one bug: the problem, the options with their
 ## Recovery commands
 
 - [One procedure for all damage](recovery-planner.md)
+- [An empty search is no proof](incomplete-evidence.md)
 - [Ways on after the log is damaged](operator-recovery.md)
 - [Input positions in a recovery](recovery-positions.md)
 - [Five cases that no evidence decides](undecidable-cases.md)
