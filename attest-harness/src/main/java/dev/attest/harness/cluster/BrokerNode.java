@@ -129,6 +129,11 @@ public record BrokerNode(
         properties.put("controller.socket.timeout.ms", "3000");
         // A follower that asks a new leader before it has learnt of its election blocks writes for this time.
         properties.put("replica.fetch.backoff.ms", "50");
+        // With large packets, the default buffers drop some, and each retransmission timeout takes 200 ms. -1 lets the
+        // kernel size them.
+        properties.put("socket.receive.buffer.bytes", "-1");
+        properties.put("socket.send.buffer.bytes", "-1");
+        properties.put("replica.socket.receive.buffer.bytes", "-1");
         // The next four shorten start-up and fit a small heap.
         properties.put("offsets.topic.num.partitions", Integer.toString(brokerCount));
         properties.put("transaction.state.log.num.partitions", Integer.toString(4 * brokerCount));
