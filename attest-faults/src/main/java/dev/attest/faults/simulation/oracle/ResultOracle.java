@@ -72,6 +72,10 @@ public final class ResultOracle implements SimulatedCluster.Listener {
     private final Map<ConsumerRecord<byte[], byte[]>, Long> writeTimesMs = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, Content> contents = new HashMap<>();
     private final Map<ConsumerRecord<byte[], byte[]>, Step> writingSteps = new HashMap<>();
+
+    /** Those without a writing step are of a torn transaction whose commit record has never committed. */
+    private final Set<ConsumerRecord<byte[], byte[]>> sessionResults = new HashSet<>();
+
     private final Map<Step, Long> commitTimesMs = new HashMap<>();
 
     /** The imports that each record of the control topic confirms. They count while Kafka keeps that record. */
@@ -126,6 +130,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             if (topics.outputs().contains(record.topic())) {
                 writeTimesMs.put(record, scheduler.getMonotonicMs());
                 if (sessionId != null) {
+                    sessionResults.add(record);
                     attributeRepair(record);
                 }
             }
@@ -432,8 +437,7 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             for (int index = actual.size() - 1; index >= 0; index--) {
                 Content content = getContent(actual.get(index));
                 Step step = writingSteps.get(actual.get(index));
-                boolean isAbandoned = step != null
-                        && !lineageSteps.contains(step)
+                boolean isAbandoned = (step == null ? sessionResults.contains(actual.get(index)) : !lineageSteps.contains(step))
                         && isAccepted(Deviation.Kind.LOST_INPUT, content.route.task(), List.of());
                 if (counts.getOrDefault(content, 0) == 1 && !isAbandoned && seen.add(content)) {
                     expectedEnd = expected.subList(0, expectedEnd).lastIndexOf(content);
