@@ -89,11 +89,7 @@ public final class CompleteTransaction {
         if (agreement != null) {
             return agreement.getDefinition().topics().get(topic);
         }
-        return IntStream.range(0, log.getSource().getPartitionCount())
-                        .mapToObj(log::findLastCommit)
-                        .anyMatch(last -> last != null
-                                && OutputPartitionCounts.parseCounts(last.progress())
-                                        .containsKey(topic))
+        return log.streamLastProgress().anyMatch(progress -> OutputPartitionCounts.parseCounts(progress).containsKey(topic))
                 ? Definition.TopicRole.OUTPUT
                 : null;
     }

@@ -83,6 +83,7 @@ public final class DamagedLog implements AutoCloseable {
     private final Set<String> printedLines = new HashSet<>();
     private final SortedMap<Integer, OperatorSession.Repair> unfencedTasks = new TreeMap<>();
     private final Set<CommitHash> verifiedCommits;
+    private final List<InputProgress> diskProgress;
     private final Set<Integer> untornTasks = new HashSet<>();
     private final Set<UUID> unfencedSessionIds = new LinkedHashSet<>();
     private final Set<UUID> fencedSessionIds = new HashSet<>();
@@ -93,10 +94,11 @@ public final class DamagedLog implements AutoCloseable {
     private final Map<Integer, List<LostResults>> lostResultsByTask = new HashMap<>();
 
     /**
-     * @param diskTopics the topics that the commits of a disk name
+     * @param diskProgress that of the commits on a disk
      * @param verifiedCommits shared by the plans of one command; see {@link ChangelogSource#canRebuild}
      */
-    DamagedLog(RecoveryEnvironment environment, Set<String> diskTopics, Set<CommitHash> verifiedCommits) {
+    DamagedLog(RecoveryEnvironment environment, List<InputProgress> diskProgress, Set<CommitHash> verifiedCommits) {
+        this.diskProgress = diskProgress;
         this.verifiedCommits = verifiedCommits;
         this.environment = environment;
         scheduling = environment.getScheduling();
@@ -120,13 +122,19 @@ public final class DamagedLog implements AutoCloseable {
         Set<String> names = new LinkedHashSet<>(topics.listAll());
         // After the loss of the control topic, only commits name the topics until a worker starts.
         if (others.isEmpty()) {
-            names.addAll(diskTopics);
-            IntStream.range(0, source.getPartitionCount())
-                    .mapToObj(this::findLastCommit)
-                    .filter(Objects::nonNull)
-                    .forEach(last -> names.addAll(listTopics(last.progress())));
+            streamLastProgress().forEach(progress -> names.addAll(listTopics(progress)));
         }
         description = describeTopics(List.copyOf(names));
+    }
+
+    /** Returns the progress of each task's last commit on the command's disk and in the changelog. */
+    Stream<InputProgress> streamLastProgress() {
+        return Stream.concat(
+                diskProgress.stream(),
+                IntStream.range(0, source.getPartitionCount())
+                        .mapToObj(this::findLastCommit)
+                        .filter(Objects::nonNull)
+                        .map(CommitHeader::progress));
     }
 
     /** Returns the inputs and outputs that {@code progress} names. */

@@ -28,7 +28,7 @@ final class ParallelTasks {
         List<R> results = Collections.synchronizedList(new ArrayList<>(Collections.nCopies(elements.size(), null)));
         AtomicInteger nextIndex = new AtomicInteger();
         Runnable loop = () -> {
-            try (DamagedLog own = new DamagedLog(environment.forkEnvironment(), Set.of(), new HashSet<>())) {
+            try (DamagedLog own = new DamagedLog(environment.forkEnvironment(), List.of(), new HashSet<>())) {
                 for (int index; (index = nextIndex.getAndIncrement()) < elements.size(); ) {
                     results.set(index, function.apply(own, elements.get(index)));
                 }

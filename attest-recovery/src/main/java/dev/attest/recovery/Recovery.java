@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import dev.attest.store.InputProgress;
+import java.util.ArrayList;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.plan.Plan;
@@ -35,7 +37,7 @@ public final class Recovery {
     private final List<Integer> partitions;
     private final ResultPolicy policy;
     private final boolean isDryRun;
-    private final Set<String> diskTopics = new TreeSet<>();
+    private final List<InputProgress> diskProgress = new ArrayList<>();
     private final Set<CommitHash> verifiedCommits = new HashSet<>();
     private int stepCount;
     private boolean isRestore;
@@ -61,7 +63,7 @@ public final class Recovery {
 
     /** Prints each halt and each changed topic, and returns whether there is one. */
     public boolean printHalts() {
-        try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
+        try (DamagedLog log = new DamagedLog(environment, diskProgress, verifiedCommits)) {
             return Diagnosis.printFindings(log);
         }
     }
@@ -84,8 +86,7 @@ public final class Recovery {
         }
         tasks.stream()
                 .flatMap(task -> Stream.ofNullable(inspector.inspectTask(task).content()))
-                .forEach(content -> diskTopics.addAll(
-                        DamagedLog.listTopics(content.commit().header().progress())));
+                .forEach(content -> diskProgress.add(content.commit().header().progress()));
         AtomicBoolean isComplete = new AtomicBoolean(true);
         boolean areStopped = areWorkersStopped();
         repairTopics(tasks::contains, areStopped);
@@ -134,7 +135,7 @@ public final class Recovery {
                 return SnapshotRestore.TopicState.AWAITS_WORKER;
             }
         }
-        try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
+        try (DamagedLog log = new DamagedLog(environment, diskProgress, verifiedCommits)) {
             return SnapshotRestore.getTopicState(log);
         }
     }
@@ -193,7 +194,7 @@ public final class Recovery {
     }
 
     public boolean hasHaltedTask() {
-        try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
+        try (DamagedLog log = new DamagedLog(environment, diskProgress, verifiedCommits)) {
             return !log.selectHalted(List.of()).isEmpty();
         }
     }
@@ -265,7 +266,7 @@ public final class Recovery {
     }
 
     private void runAction(Consumer<DamagedLog> action, boolean isNamed) {
-        try (DamagedLog log = new DamagedLog(environment, diskTopics, verifiedCommits)) {
+        try (DamagedLog log = new DamagedLog(environment, diskProgress, verifiedCommits)) {
             log.setRestore(isRestore);
             runPlans(log, action, isNamed);
         }

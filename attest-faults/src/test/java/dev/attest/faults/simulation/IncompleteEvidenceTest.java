@@ -167,6 +167,19 @@ class IncompleteEvidenceTest extends PlanTestBase {
     }
 
     @Test
+    void hangingTransactionIsEndedInAnOutputThatOnlyADiskNames() {
+        processPayment("hanging", 1);
+        var unused = output.loseLastMarker();
+        changelog.truncateTo(0);
+        recreateTopic(environment.getTopics().getControl().topic());
+        environment.cluster().expireTransactionalIds();
+
+        recoverDisk();
+
+        assertThat(output.getLastStableOffset()).isEqualTo(output.getOffsets().end());
+    }
+
+    @Test
     void taskRunsAtTheLevelOfItsLastCommit() {
         deleteLevelRecord();
 
