@@ -24,6 +24,7 @@ final class Assumptions {
     private final SimulatedCluster cluster;
     private final Fleet fleet;
     private boolean looksNew;
+    private boolean isTruncationPending;
     private boolean hasStartedAsNew;
 
     /** By task and by the offset of each of its commits, the ends of all changelogs at that time. */
@@ -87,6 +88,13 @@ final class Assumptions {
                                             getChangelog(task).getOffsets().end())
                                     .toList());
         } else if (event instanceof Event.LogDamaged damaged && damaged.kind().equals("TRUNCATE_CHANGELOG")) {
+            // The event precedes the truncation.
+            isTruncationPending = true;
+        } else if (event instanceof Event.IncidentEnded && isTruncationPending) {
+            isTruncationPending = false;
+            if (!hasChangelog()) {
+                return;
+            }
             changelogEnds.forEach((task, ends) -> {
                 // A commit whose marker is lost counts too.
                 var lost = ends.tailMap(getChangelog(task).getLastStableOffset(), true);

@@ -437,8 +437,9 @@ public final class ResultOracle implements SimulatedCluster.Listener {
             for (int index = actual.size() - 1; index >= 0; index--) {
                 Content content = getContent(actual.get(index));
                 Step step = writingSteps.get(actual.get(index));
-                boolean isAbandoned = (step == null ? sessionResults.contains(actual.get(index)) : !lineageSteps.contains(step))
-                        && isAccepted(Deviation.Kind.LOST_INPUT, content.route.task(), List.of());
+                boolean isAbandoned =
+                        (step == null ? sessionResults.contains(actual.get(index)) : !lineageSteps.contains(step))
+                                && isAccepted(Deviation.Kind.LOST_INPUT, content.route.task(), List.of());
                 if (counts.getOrDefault(content, 0) == 1 && !isAbandoned && seen.add(content)) {
                     expectedEnd = expected.subList(0, expectedEnd).lastIndexOf(content);
                     if (expectedEnd < 0) {
