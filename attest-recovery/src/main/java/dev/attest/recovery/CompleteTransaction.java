@@ -89,7 +89,9 @@ public final class CompleteTransaction {
         if (agreement != null) {
             return agreement.getDefinition().topics().get(topic);
         }
-        return log.streamLastProgress().anyMatch(progress -> OutputPartitionCounts.parseCounts(progress).containsKey(topic))
+        return log.streamLastProgress()
+                        .anyMatch(progress ->
+                                OutputPartitionCounts.parseCounts(progress).containsKey(topic))
                 ? Definition.TopicRole.OUTPUT
                 : null;
     }

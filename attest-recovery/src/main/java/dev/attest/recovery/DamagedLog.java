@@ -297,6 +297,14 @@ public final class DamagedLog implements AutoCloseable {
         return halt != null && halt.hasNote(note);
     }
 
+    /** Returns whether {@code last} has the move of {@link HaltNote#MOVED}. The note precedes that commit, which an interruption can have prevented. */
+    boolean hasCommittedMove(int partition, CommitHeader last) {
+        return hasNote(partition, HaltNote.MOVED)
+                && !getRecovery(partition)
+                        .moveParent()
+                        .equals(Optional.of(last.hash().toString()));
+    }
+
     RecoveryState.@Nullable StateSource findStateSource(int partition) {
         return getRecovery(partition).stateSource().orElse(null);
     }

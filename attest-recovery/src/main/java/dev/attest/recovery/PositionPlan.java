@@ -53,7 +53,7 @@ final class PositionPlan {
                 || LostCommits.mayHaveLostCommits(log, partition)
                 || mayHaveUnauditedLoss();
         isUncertain = hasDiverged || log.hasNote(partition, HaltNote.UNVERIFIED);
-        wasMoved = log.hasNote(partition, HaltNote.MOVED);
+        wasMoved = log.hasCommittedMove(partition, last);
     }
 
     /** A recreated input can have fewer partitions. */
@@ -997,7 +997,15 @@ final class PositionPlan {
     /** Commits the plan, unless it changes nothing. */
     void commitPlan() {
         // The note comes first: after the commit, a repeated command would compare offsets of two histories.
-        Runnable preparation = () -> log.updateNotes(partition, isMoved ? Set.of(HaltNote.MOVED) : Set.of(), Set.of());
+        Runnable preparation = () -> {
+            if (!wasMoved) {
+                log.updateRecovery(
+                        partition,
+                        state -> isMoved
+                                ? state.withMoveParent(last.hash().toString())
+                                : state.withNotes(Set.of(), Set.of(HaltNote.MOVED)));
+            }
+        };
         Rewind planned = rewind;
         if (planned == null) {
             MoveInput.commitProgress(log, partition, last, progress, preparation);

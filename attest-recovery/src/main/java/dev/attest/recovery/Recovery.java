@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.store.InputProgress;
-import java.util.ArrayList;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.plan.Plan;
@@ -9,8 +7,10 @@ import dev.attest.plan.PlanExecutor;
 import dev.attest.plan.Planner;
 import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHash;
+import dev.attest.store.InputProgress;
 import dev.attest.store.engine.TaskInspector;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -311,7 +311,8 @@ public final class Repin {
                 Stream.concat(earlier.lostResults().stream(), ResultRewrite.streamCause(log, partition))
                         .distinct()
                         .toList(),
-                earlier.rewind().filter(commit -> !isRecreated));
+                earlier.rewind().filter(commit -> !isRecreated),
+                Optional.empty());
         ControlRecord halt = new ControlRecord.Halt(partition, reason, cause, state);
         log.addAppend("halt task " + partition + ": " + reason, halt);
         return true;

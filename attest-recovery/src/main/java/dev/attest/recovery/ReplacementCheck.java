@@ -32,7 +32,7 @@ final class ReplacementCheck {
                     policy.mayRepeat(),
                     prefix + "had another output" + remedy);
         }
-        if (log.hasNote(partition, HaltNote.MOVED)) {
+        if (log.hasCommittedMove(partition, last)) {
             if (!policy.isMatchConfirmed()) {
                 log.addLoss(
                         Loss.Kind.UNVERIFIED_RESULTS,

@@ -341,6 +341,7 @@ public final class Reseed {
                                                 ? HaltNote.DIVERGED
                                                 : HaltNote.UNVERIFIED),
                                 last != null
+                                                && log.hasCommittedMove(partition, last)
                                                 && progress.positions()
                                                         .equals(last.progress().positions())
                                         ? Set.of()

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  * @param lostImports the positions of the disks that have {@link HaltNote#IMPORT_ON_DISK}
  * @param formerTopicIds the topic IDs that a repin has replaced, as far as they are known. Empty without a repin
  * @param lostResults the findings of the audit whose evidence the changelog no longer has
+ * @param moveParent the hash of the commit that the move of {@link HaltNote#MOVED} follows. While that is the last one, the
+ *     move has not happened
  */
 public record RecoveryState(
         List<HaltNote> notes,
@@ -28,9 +30,17 @@ public record RecoveryState(
         List<InputPosition> lostImports,
         Optional<SortedMap<String, UUID>> formerTopicIds,
         List<HaltCause.LostResults> lostResults,
-        Optional<RewindCommit> rewind) {
+        Optional<RewindCommit> rewind,
+        Optional<String> moveParent) {
     public static final RecoveryState EMPTY = new RecoveryState(
-            List.of(), Optional.empty(), Optional.empty(), List.of(), Optional.empty(), List.of(), Optional.empty());
+            List.of(),
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            Optional.empty(),
+            List.of(),
+            Optional.empty(),
+            Optional.empty());
 
     /** The commit with the rebuild start {@code start} has the state that preceded the changelog offset {@code endOffset}. */
     public record RewindCommit(RebuildStart start, long endOffset) {}
@@ -58,17 +68,18 @@ public record RecoveryState(
         List<HaltNote> next = Stream.of(HaltNote.values())
                 .filter(note -> !removed.contains(note) && (added.contains(note) || notes.contains(note)))
                 .toList();
-        return new RecoveryState(next, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, rewind);
+        return new RecoveryState(
+                next, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent);
     }
 
     public RecoveryState withStateSource(StateSource source) {
         return new RecoveryState(
-                notes, Optional.of(source), reseedStart, lostImports, formerTopicIds, lostResults, rewind);
+                notes, Optional.of(source), reseedStart, lostImports, formerTopicIds, lostResults, rewind, moveParent);
     }
 
     public RecoveryState withReseedStart(RebuildStart start) {
         return new RecoveryState(
-                notes, stateSource, Optional.of(start), lostImports, formerTopicIds, lostResults, rewind);
+                notes, stateSource, Optional.of(start), lostImports, formerTopicIds, lostResults, rewind, moveParent);
     }
 
     /** Also sets {@link HaltNote#IMPORT_ON_DISK}. */
@@ -76,21 +87,51 @@ public record RecoveryState(
         List<InputPosition> positions = Stream.concat(lostImports.stream(), Stream.of(position))
                 .distinct()
                 .toList();
-        return new RecoveryState(notes, stateSource, reseedStart, positions, formerTopicIds, lostResults, rewind)
+        return new RecoveryState(
+                        notes, stateSource, reseedStart, positions, formerTopicIds, lostResults, rewind, moveParent)
                 .withNotes(List.of(HaltNote.IMPORT_ON_DISK), List.of());
     }
 
     public RecoveryState withFormerTopicIds(Map<String, UUID> ids) {
         return new RecoveryState(
-                notes, stateSource, reseedStart, lostImports, Optional.of(new TreeMap<>(ids)), lostResults, rewind);
+                notes,
+                stateSource,
+                reseedStart,
+                lostImports,
+                Optional.of(new TreeMap<>(ids)),
+                lostResults,
+                rewind,
+                moveParent);
     }
 
     public RecoveryState withLostResults(List<HaltCause.LostResults> losses) {
-        return new RecoveryState(notes, stateSource, reseedStart, lostImports, formerTopicIds, losses, rewind);
+        return new RecoveryState(
+                notes, stateSource, reseedStart, lostImports, formerTopicIds, losses, rewind, moveParent);
     }
 
     public RecoveryState withRewind(RewindCommit commit) {
         return new RecoveryState(
-                notes, stateSource, reseedStart, lostImports, formerTopicIds, lostResults, Optional.of(commit));
+                notes,
+                stateSource,
+                reseedStart,
+                lostImports,
+                formerTopicIds,
+                lostResults,
+                Optional.of(commit),
+                moveParent);
+    }
+
+    /** Also sets {@link HaltNote#MOVED}. */
+    public RecoveryState withMoveParent(String hash) {
+        return new RecoveryState(
+                        notes,
+                        stateSource,
+                        reseedStart,
+                        lostImports,
+                        formerTopicIds,
+                        lostResults,
+                        rewind,
+                        Optional.of(hash))
+                .withNotes(List.of(HaltNote.MOVED), List.of());
     }
 }

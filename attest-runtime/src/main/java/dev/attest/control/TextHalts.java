@@ -50,6 +50,7 @@ final class TextHalts {
                         .toList(),
                 cause instanceof HaltCause.LostTopics ? Optional.of(new TreeMap<>()) : parseFormerIds(reason),
                 List.of(),
+                Optional.empty(),
                 Optional.empty());
         return new ControlRecord.Halt(partition, reason, cause, state);
     }

@@ -10,6 +10,7 @@ import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.Recovery;
@@ -177,6 +178,34 @@ class IncompleteEvidenceTest extends PlanTestBase {
         recoverDisk();
 
         assertThat(output.getLastStableOffset()).isEqualTo(output.getOffsets().end());
+    }
+
+    @Test
+    void moveThatIsInterruptedBeforeItsCommitIsComparedWithTheResultsAgain() {
+        SimulatedPartition payments = environment.getPartition(input, 0);
+        StateDisk older = machine.getDisk().copy(2);
+        processPayment("expired", 1);
+        long startOffset = payments.getOffsets().end();
+        processPayment("retained", 10);
+        payments.deleteBefore(startOffset);
+        changelog.truncateTo(keptEndOffset);
+        machine.replaceDisk(older);
+        publishHaltForLostCommits();
+        for (long pauseCount = 0; !readPublishedHalt().hasNote(HaltNote.MOVED); pauseCount++) {
+            RecoverProcess process = createProcess();
+            process.scheduleCrash(pauseCount);
+            try {
+                assertThat(process.runCommand(acceptedHashes, Recovery::resumeTasks))
+                        .isFalse();
+            } catch (AcceptanceRequiredException e) {
+                acceptedHashes.add(e.getPlan().computeHash());
+            }
+        }
+        acceptedHashes.clear();
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .extracting(Loss::kind)
+                .contains(Loss.Kind.REPEATED_RESULTS);
     }
 
     @Test
