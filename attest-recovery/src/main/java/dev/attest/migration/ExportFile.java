@@ -7,7 +7,6 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import dev.attest.store.io.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,8 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -35,15 +32,7 @@ final class ExportFile implements Closeable {
 
     private static final List<Field> TASK_FIELDS =
             List.of(Field.PARTITION, Field.PARTITION_COUNT, Field.EXPORT_VERSION);
-    private static final int BUFFER_BYTES = 64 << 10;
-
-    /** Random IDs gain little from a higher compression level. */
-    private static final class FastGzipStream extends GZIPOutputStream {
-        FastGzipStream(OutputStream output) throws IOException {
-            super(output, BUFFER_BYTES);
-            def.setLevel(Deflater.BEST_SPEED);
-        }
-    }
+    private static final int BUFFER_BYTES = 128 << 10;
 
     private final Path path;
     private final List<Field> fields;
@@ -54,7 +43,7 @@ final class ExportFile implements Closeable {
     private final StringWriter rowText = new StringWriter();
     private final CsvWriter rowWriter =
             CsvWriter.builder().lineDelimiter(LineDelimiter.LF).bufferSize(0).build(rowText);
-    private @Nullable OutputStream output;
+    private @Nullable CsvGzipWriter output;
     private long fileRowCount;
 
     ExportFile(Path path, List<Field> fields, int partition, int partitionCount, LongAdder rowCount) {
@@ -128,8 +117,8 @@ final class ExportFile implements Closeable {
     @Override
     public void close() throws IOException {
         if (output != null) {
-            try (OutputStream stream = output) {
-                stream.write(buffer.getArray(), 0, buffer.getLength());
+            try (CsvGzipWriter writer = output) {
+                writer.writeRows(buffer.getArray(), buffer.getLength());
                 buffer.truncate(0);
             }
         }
@@ -138,12 +127,12 @@ final class ExportFile implements Closeable {
     private void beginRow() {
         try {
             if (output == null) {
-                output = new FastGzipStream(Files.newOutputStream(path));
+                output = new CsvGzipWriter(Files.newOutputStream(path), fields.size() + TASK_FIELDS.size());
                 appendRecord(Stream.concat(fields.stream(), TASK_FIELDS.stream())
                         .map(Field::toString)
                         .toList());
             } else if (buffer.getLength() >= BUFFER_BYTES) {
-                output.write(buffer.getArray(), 0, buffer.getLength());
+                output.writeRows(buffer.getArray(), buffer.getLength());
                 buffer.truncate(0);
             }
         } catch (IOException e) {
