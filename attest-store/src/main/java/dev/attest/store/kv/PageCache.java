@@ -41,6 +41,11 @@ final class PageCache {
                 : null;
     }
 
+    /** Returns false unless this cache has the page's filter, and that lacks {@code keyHash}. */
+    boolean excludesKey(int pageIndex, long keyHash) {
+        return filters != null && filters.hasPart(pageIndex) && !filters.mayContain(pageIndex, keyHash);
+    }
+
     /** Returns whether {@link #offerPage} would keep more of the page than this cache has. */
     boolean canGrow(int pageIndex) {
         if (indexes != null && indexes.hasPart(pageIndex)) {
@@ -158,6 +163,10 @@ final class PageCache {
             return Parity.requireInt(lengths[pageIndex]);
         }
 
+        boolean mayContain(int pageIndex, long keyHash) {
+            return WordFilter.mayContain(region, getPosition(pageIndex), getLength(pageIndex), keyHash);
+        }
+
         int addPart(int pageIndex, byte[] bytes) {
             positions[pageIndex] = Parity.encodeLong(region.getLength());
             region.appendBytes(ByteBuffer.wrap(bytes), 0, bytes.length);
@@ -189,9 +198,7 @@ final class PageCache {
 
         @Override
         public boolean mayContain(long keyHash) {
-            return filters == null
-                    || WordFilter.mayContain(
-                            filters.region, filters.getPosition(pageIndex), filters.getLength(pageIndex), keyHash);
+            return filters == null || filters.mayContain(pageIndex, keyHash);
         }
 
         @Override

@@ -8,6 +8,7 @@ import dev.attest.store.table.JobContext;
 import dev.attest.store.table.TableContext;
 import dev.attest.store.table.TableJob;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -130,9 +131,13 @@ final class RunList {
         List<KeyLookup> lookups = new ArrayList<>();
         int lastRunIndex = -1;
         long lastLocation = RunReader.ABSENT;
-        for (byte[] key : keys) {
-            long keyHash = Entries.hashKey(key);
-            int runIndex = -1;
+        long[] keyHashes = new long[keys.size()];
+        Arrays.setAll(keyHashes, position -> Entries.hashKey(keys.get(position)));
+        int[] excludingRunCounts = countExcludingRuns(keys, keyHashes);
+        for (int position = 0; position < keyHashes.length; position++) {
+            byte[] key = keys.get(position);
+            long keyHash = keyHashes[position];
+            int runIndex = excludingRunCounts[position] - 1;
             long location = RunReader.ABSENT;
             while (location == RunReader.ABSENT && ++runIndex < readers.size()) {
                 location = readers.get(runIndex).locateKey(key, keyHash);
@@ -146,6 +151,33 @@ final class RunList {
             }
         }
         return lookups;
+    }
+
+    /**
+     * Returns for each key how many of the newest runs exclude it by a filter in memory. The tests of one run have a loop of
+     * their own, so that their cache misses overlap.
+     */
+    private int[] countExcludingRuns(List<byte[]> keys, long[] keyHashes) {
+        int[] runCounts = new int[keyHashes.length];
+        int[] pageIndexes = new int[keyHashes.length];
+        int[] positions = new int[keyHashes.length];
+        Arrays.setAll(positions, position -> position);
+        int remainingCount = positions.length;
+        for (RunReader reader : readers) {
+            for (int index = 0; index < remainingCount; index++) {
+                pageIndexes[index] = reader.getRun().getTopIndex().findPart(keys.get(positions[index]));
+            }
+            int excludedCount = 0;
+            for (int index = 0; index < remainingCount; index++) {
+                int position = positions[index];
+                if (reader.getCache().excludesKey(pageIndexes[index], keyHashes[position])) {
+                    runCounts[position]++;
+                    positions[excludedCount++] = position;
+                }
+            }
+            remainingCount = excludedCount;
+        }
+        return runCounts;
     }
 
     /** See {@link FileSystem#findLookupExecutor}. */
