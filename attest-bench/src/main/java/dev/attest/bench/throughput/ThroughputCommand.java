@@ -39,7 +39,7 @@ public final class ThroughputCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "steady,backlog",
             description =
-                    "steady, backlog, backlog-4-cores, uncached, hot-merchant, retry-storm, prefixed-ids, long-ids, 1-partition, N-partitions for any N, 1m-merchants, large-totals, Nm-totals for N million imported totals (default: ${DEFAULT-VALUE}).")
+                    "steady, backlog, backlog-4-cores, uncached, hot-merchant, retry-storm, prefixed-ids, long-ids, 1-partition, N-partitions for any N, 1m-merchants, 9m-merchants, large-totals, Nm-totals for N million imported totals (default: ${DEFAULT-VALUE}).")
     private List<String> scenarioNames = List.of();
 
     private Report report = new Report(null);

@@ -38,6 +38,7 @@ record ThroughputScenario(
             createBacklog("long-ids", "long", MAIN.withIdStyle(IdStyle.LONG), 16),
             createBacklog("1-partition", "narrow", MAIN, 1),
             createBacklog("1m-merchants", "tenfold", MAIN.withMerchants(1_000_000, 1), 16),
+            createBacklog("9m-merchants", "skewed", MAIN.withMerchants(9_000_000, 0.8), 16),
             createBacklog("large-totals", "uniform", MAIN.withMerchants(100_000_000, 0), 16));
 
     static ThroughputScenario parse(String name) {
