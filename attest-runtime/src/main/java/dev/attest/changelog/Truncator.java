@@ -7,6 +7,7 @@ import dev.attest.program.StageOffsets;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.SnapshotCatalog;
+import dev.attest.store.io.TaggedFields;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -67,6 +68,11 @@ public final class Truncator {
     private long coveredOffset;
     /** The commit whose offset becomes {@link #coveredOffset} once no snapshot of the catalog precedes it. */
     private @Nullable CommitHeader uncoveredCommit;
+
+    /** The fields from which {@link #decodedCatalog} was decoded. They change about once for each snapshot. */
+    private TaggedFields decodedFields = TaggedFields.EMPTY;
+
+    private @Nullable SnapshotCatalog decodedCatalog;
 
     private Truncator(
             TopicPartition partition,
@@ -203,8 +209,7 @@ public final class Truncator {
 
     /** Returns the due offset, but keeps the input that a restore from the catalog's snapshots replays. No job with a stage is restored. */
     private long limitToSnapshots(CommitHeader lastCommit) {
-        SnapshotCatalog catalog =
-                isOutput || dueOffset <= coveredOffset ? null : SnapshotCatalog.fromCommit(lastCommit);
+        SnapshotCatalog catalog = isOutput || dueOffset <= coveredOffset ? null : findCatalog(lastCommit);
         if (catalog == null) {
             return dueOffset;
         }
@@ -216,6 +221,14 @@ public final class Truncator {
             uncoveredCommit = null;
         }
         return Math.min(dueOffset, coveredOffset);
+    }
+
+    private @Nullable SnapshotCatalog findCatalog(CommitHeader commit) {
+        if (!commit.progress().fields().equals(decodedFields)) {
+            decodedCatalog = SnapshotCatalog.fromCommit(commit);
+            decodedFields = commit.progress().fields();
+        }
+        return decodedCatalog;
     }
 
     /** Requests the deletion once. */

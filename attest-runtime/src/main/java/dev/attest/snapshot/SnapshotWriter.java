@@ -45,6 +45,8 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotWriter implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
     private static final long POLL_INTERVAL_MS = 100;
+    private static final long MAX_SCHEDULE_POLL_INTERVAL_MS = 1_000;
+    private static final int SCHEDULE_POLLS_PER_INTERVAL = 1_000;
     private static final int CHECKS_PER_INTERVAL = 4;
     private static final long MAX_CHECK_INTERVAL_MS = 600_000;
     private static final long LOOKUP_TIMEOUT_MS = 30_000;
@@ -98,6 +100,7 @@ public final class SnapshotWriter implements AutoCloseable {
     private long timeMs;
     private long lookupDeadlineMs;
     private long nextStartMs = Long.MIN_VALUE;
+    private long nextSchedulePollMs = Long.MIN_VALUE;
     private long nextCheckMs;
     private boolean isDamaged;
     private int failureCount;
@@ -185,6 +188,11 @@ public final class SnapshotWriter implements AutoCloseable {
         nextStartMs = scheduling.getNowMs() + POLL_INTERVAL_MS;
         SnapshotRequest latestRequest = host.findRequest();
         boolean isRequested = committer.isUnanswered(latestRequest);
+        if (!isRequested && scheduling.getNowMs() < nextSchedulePollMs) {
+            return;
+        }
+        nextSchedulePollMs = scheduling.getNowMs()
+                + Math.min(MAX_SCHEDULE_POLL_INTERVAL_MS, settings.intervalMs() / SCHEDULE_POLLS_PER_INTERVAL);
         CommitPoint last = store.getLastCommit();
         InputProgress progress =
                 last == null ? InputProgress.INITIAL : last.header().progress();
