@@ -77,6 +77,28 @@ The rest is CPU time per read. `fio` on the same core took 15 to 22 µs per unca
 
 **The check in `loadBatch` is needed.** The prefetcher stops at the first slot with a key's 32-bit tag. If that slot belongs to an evicted key, it reports a key as missing that has a newer version in memory, and the value from the runs would hide that version. `BatchLoadTest` builds that case.
 
+## 19 GB of UUIDs
+
+One worker without a standby had the brief's share of the state, with real UUIDs: 850 million IDs of 114,000 merchants in 26 tasks, 19,381 MiB on disk. It ran on one core of a 32-core machine with a load average of 80 to 250, and one broker with its log in memory had two others. This is **one run** of a development build of 0.4.0.
+
+- The IDs were imported, with times spread over one window of 7 days. For 12 minutes, 2,500 events/s then advanced event time by two days, so that two sevenths of the IDs expired.
+- One event in 20 repeated a random stored ID. The model expected `duplicate` or `accepted` by that ID's age, and skipped IDs within an hour of their expiry.
+- No control group limited the memory. The heap was the launcher's 1,200 MB, `memory.budget.bytes` was 2.8 GB, and a loop dropped all state files from the page cache every 5 s. That omits the kernel's cost of reclaiming memory.
+
+**All 1,800,000 results were right**, among them 76,660 retries of live IDs and 12,257 of expired ones. `attest snapshot verify` found all 57 snapshots intact.
+
+| Phase | Peak resident, MiB | Cores | Median of each second's p50; p99, ms | Longest wait, s |
+| --- | --- | --- | --- | --- |
+| Import, on three cores | 3,038 | | | |
+| The first snapshots, 21,530 MiB to a directory in 190 s | 2,680 | 1.0 | 83; 150 | 0.47, after 2.0 at the load's start |
+| `kill -9` and restart | 2,605 | | | 5.0 |
+| The next two minutes | 2,648 | 0.26 to 0.55 | 68; 120 | 0.15 |
+| Expiry, until the state had 14,822 MiB | 2,733 | 0.14 to 0.30 | 64; 113 | 0.27 |
+
+- A snapshot takes the whole core, 9 s for each GB, although it yields to the tasks.
+- Event time ran 240 times as fast as the clock, so each batch needed a probe of the partition counts. That was a seventh of the CPU time, which live input does not pay.
+- Files expire a generation at a time, so the state shrank in steps, by 24% for 29% of the IDs.
+
 ## Inherited tasks
 
 Only the store's accounting had a test. `InheritedTasksIT` now leaves one real worker with 256 tasks, a backlog, and more state to rebuild than its heap holds.

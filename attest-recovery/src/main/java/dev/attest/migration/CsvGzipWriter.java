@@ -10,7 +10,7 @@ import java.util.zip.CRC32;
 /**
  * Writes CSV text in the gzip format (RFC 1951 and 1952). It looks for matches only around each separator, at the same
  * separator of the previous row: a general compressor spends most of its time inside random IDs, which never match
- * ({@code journal/export-speed.md}). Any other text is only compressed less.
+ * ({@code journal/fixed-costs.md}). Any other text is only compressed less.
  */
 final class CsvGzipWriter implements Closeable {
     private static final byte[] HEADER = {0x1f, (byte) 0x8b, 8, 0, 0, 0, 0, 0, 0, (byte) 0xff};
