@@ -4,6 +4,9 @@ import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import java.util.Collection;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -39,13 +42,24 @@ record BrokerFailure(LocalCluster cluster) {
                 cluster.getAdmin().electLeaders(ElectionType.PREFERRED, null).partitions());
     }
 
+    /** Returns the partition numbers of which {@code brokerId} has a replica in any of {@code topics}. */
+    Set<Integer> listReplicatedPartitions(int brokerId, List<String> topics) {
+        return streamPartitions(topics)
+                .filter(partition -> partition.replicas().stream().anyMatch(replica -> replica.id() == brokerId))
+                .map(TopicPartitionInfo::partition)
+                .collect(Collectors.toSet());
+    }
+
     private boolean matchPartitions(Collection<String> topics, Predicate<TopicPartitionInfo> condition) {
+        return streamPartitions(topics).allMatch(condition);
+    }
+
+    private Stream<TopicPartitionInfo> streamPartitions(Collection<String> topics) {
         return ClusterAdmin.getResult(cluster.getAdmin()
                         .describeTopics(topics, new DescribeTopicsOptions().timeoutMs(500))
                         .allTopicNames())
                 .values()
                 .stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .allMatch(condition);
+                .flatMap(topic -> topic.partitions().stream());
     }
 }

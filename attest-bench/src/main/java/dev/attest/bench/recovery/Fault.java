@@ -15,6 +15,8 @@ enum Fault {
     DESTROY(Layout.STANDBY),
     DESTROY_TWO(Layout.STANDBY),
     SLOW_CPU(Layout.STANDBY),
+    SLOW_DISK(Layout.STANDBY),
+    SLOW_DISKS(Layout.STANDBY),
     OVERLOAD(Layout.STANDBY),
     ROLLING_RESTART(Layout.STANDBY),
     SCALE(Layout.STANDBY),
@@ -45,6 +47,10 @@ enum Fault {
 
     boolean needsProxy() {
         return this == CUT_OFF || this == CUT_OFF_ONE_BROKER;
+    }
+
+    boolean delaysReads() {
+        return this == SLOW_DISK || this == SLOW_DISKS;
     }
 
     boolean needsSeveralBrokers() {

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +41,8 @@ final class FaultInjector {
     private static final String ACQUISITION_MESSAGE = " acquired; ";
     private static final String WARNING_LEVEL = " WARN ";
     private static final int SLOW_CPU_THROTTLE_PERCENT = 90;
+    private static final Duration SLOW_DISK_DELAY = Duration.ofMillis(20);
+    private static final Duration SLOW_DISKS_DELAY = Duration.ofMillis(2);
 
     private final LoadedJob job;
     private final Deployment deployment;
@@ -82,6 +86,8 @@ final class FaultInjector {
             case DESTROY -> destroyWorker(chooseWorker(round, false));
             case DESTROY_TWO -> destroyOwnerAndStandby(chooseWorker(round, false));
             case SLOW_CPU -> throttleWorker(chooseWorker(round, false));
+            case SLOW_DISK -> delayReads(chooseWorker(round, false));
+            case SLOW_DISKS -> delayAllReads();
             case OVERLOAD -> new Overload(job, cluster, options, results).run();
             case ROLLING_RESTART -> restartGracefully(round % job.workerCount);
             case SCALE -> scaleOutAndIn();
@@ -268,13 +274,47 @@ final class FaultInjector {
     private void throttleWorker(int index) {
         try (Disturbances disturbances = new Disturbances(cluster)) {
             disturbances.throttleProcess(deployment.getWorker(index), SLOW_CPU_THROTTLE_PERCENT);
-            Host.sleep(Duration.ofSeconds(options.faultSeconds));
-            results.accept(
-                    "tasks left on the slow worker",
-                    Collections.frequency(job.readAssignment().owners().values(), Deployment.getWorkerName(index)));
+            observeSlowWorker(index, "SLOW_CPU");
         }
         reportFailover();
         reportReturn();
+    }
+
+    private void delayReads(int index) {
+        deployment.setReadDelay(index, SLOW_DISK_DELAY);
+        try {
+            observeSlowWorker(index, "SLOW_DISK");
+        } finally {
+            deployment.setReadDelay(index, Duration.ZERO);
+        }
+        reportFailover();
+        reportReturn();
+    }
+
+    private void observeSlowWorker(int index, String cause) {
+        long startReportCount = job.countLogLines(cause);
+        Host.sleep(Duration.ofSeconds(options.faultSeconds));
+        results.accept(
+                "tasks left on the slow worker",
+                Collections.frequency(job.readAssignment().owners().values(), Deployment.getWorkerName(index)));
+        results.accept("reports of " + cause, (double) (job.countLogLines(cause) - startReportCount));
+    }
+
+    /** The workers hold the rate if the waits of the second half are no longer than those of the first. */
+    private void delayAllReads() {
+        long durationMs = 1_000L * options.faultSeconds;
+        IntStream.range(0, job.workerCount).forEach(index -> deployment.setReadDelay(index, SLOW_DISKS_DELAY));
+        Host.sleep(Duration.ofMillis(durationMs));
+        IntStream.range(0, job.workerCount).forEach(index -> deployment.setReadDelay(index, Duration.ZERO));
+        job.waitUntilCaughtUp();
+        long middleMs = startMs + durationMs / 2;
+        results.accept(
+                "stall in the first half, s",
+                job.waits.summarize(startMs, middleMs).maxMs() / 1e3);
+        results.accept(
+                "stall in the second half, s",
+                job.waits.summarize(middleMs, Long.MAX_VALUE).maxMs() / 1e3);
+        assignment = job.waitUntilSettled(job.workerCount, LoadedJob.SETTLE_TIMEOUT);
     }
 
     private void restartGracefully(int index) {
@@ -321,15 +361,26 @@ final class FaultInjector {
         int brokerId = round % cluster.getBrokers().size();
         BrokerFailure brokers = new BrokerFailure(cluster);
         int startMoveCount = job.getMoveCount();
+        Set<Integer> replicated = brokers.listReplicatedPartitions(brokerId, listTopics());
         try (PlainClients plain = new PlainClients(cluster)) {
             startMs = System.currentTimeMillis();
             terminate.accept(cluster.getBrokers().get(brokerId));
             brokers.waitForNewLeaders(brokerId, deployment.getOutput().name());
+            job.waitUntilCaughtUp();
+            reportStalls(partition ->
+                    "stall of tasks " + (replicated.contains(partition) ? "with" : "without") + " a replica there, s");
             reportBrokerStall("", plain);
             brokers.restoreBrokers();
             reportBrokerStall("return: ", plain);
         }
         results.accept("tasks moved", job.getMoveCount() - startMoveCount);
+    }
+
+    private List<String> listTopics() {
+        List<String> topics = new ArrayList<>(deployment.getSystem().listChangelogTopics(deployment.getJob()));
+        topics.add(deployment.getJob().inputTopic());
+        topics.add(deployment.getOutput().name());
+        return topics;
     }
 
     /** A zone is one broker and one worker. Both are killed and restarted once results are prompt again. */

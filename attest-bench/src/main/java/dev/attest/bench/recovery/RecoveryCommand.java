@@ -38,7 +38,7 @@ public final class RecoveryCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "kill,restart",
             description =
-                    "kill, pause, brief-pause, cut-off, cut-off-one-broker, kill-coordinator, destroy, destroy-two, slow-cpu, overload, rolling-restart, scale, kill-broker, stop-broker, kill-zone, pause-zone, restart-all, soak, restart, restart-uncached, restart-4x, disk-lost. With a cut-off, workers reach the brokers through a proxy for the whole run (default: ${DEFAULT-VALUE}).")
+                    "kill, pause, brief-pause, cut-off, cut-off-one-broker, kill-coordinator, destroy, destroy-two, slow-cpu, slow-disk, slow-disks, overload, rolling-restart, scale, kill-broker, stop-broker, kill-zone, pause-zone, restart-all, soak, restart, restart-uncached, restart-4x, disk-lost. With a cut-off, workers reach the brokers through a proxy for the whole run. slow-disk adds 20 ms to the reads of one worker, and slow-disks 2 ms to those of all; both need cc (default: ${DEFAULT-VALUE}).")
     private List<String> faultNames = List.of();
 
     @Option(
@@ -52,7 +52,7 @@ public final class RecoveryCommand implements Callable<Integer> {
     @Option(
             names = "--brokers",
             defaultValue = "3",
-            description = "1, or 3 for replication (default: ${DEFAULT-VALUE}).")
+            description = "1, or 3 or more for replication (default: ${DEFAULT-VALUE}).")
     private int brokerCount;
 
     @Option(
@@ -77,10 +77,10 @@ public final class RecoveryCommand implements Callable<Integer> {
         List<SystemUnderTest> systems = testbedOptions.systems.createSystems();
         report = new Report(testbedOptions.tableFile);
         List<Fault> faults = faultNames.stream().map(Fault::parse).toList();
-        if (brokerCount != 3 && (brokerCount != 1 || faults.stream().anyMatch(Fault::needsSeveralBrokers))) {
+        if (brokerCount < 3 && (brokerCount != 1 || faults.stream().anyMatch(Fault::needsSeveralBrokers))) {
             throw new IllegalArgumentException(
                     "--brokers is " + brokerCount
-                            + "; expected 3, or 1 without kill-broker, stop-broker, kill-zone, pause-zone and cut-off-one-broker");
+                            + "; expected 3 or more, or 1 without kill-broker, stop-broker, kill-zone, pause-zone and cut-off-one-broker");
         }
         int workerCount = faults.stream()
                 .mapToInt(fault ->
@@ -144,6 +144,9 @@ public final class RecoveryCommand implements Callable<Integer> {
             try (ResultCheck check = deployment.startCheck()) {
                 if (!deployment.isFilled()) {
                     deployment.fillState(check, layout.getWorkerCount(options), layout.standbyCount);
+                }
+                if (faults.stream().anyMatch(Fault::delaysReads)) {
+                    deployment.enableReadDelays();
                 }
                 try (LoadedJob job =
                                 new LoadedJob(deployment, check, layout, testbed.getWorkerCores(), options, budget);

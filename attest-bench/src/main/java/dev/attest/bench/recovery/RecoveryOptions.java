@@ -50,7 +50,7 @@ final class RecoveryOptions {
     @Option(
             names = "--fault-seconds",
             defaultValue = "60",
-            description = "The length of slow-cpu and of overload (default: ${DEFAULT-VALUE}).")
+            description = "The length of slow-cpu, slow-disk, slow-disks and overload (default: ${DEFAULT-VALUE}).")
     int faultSeconds;
 
     @Option(

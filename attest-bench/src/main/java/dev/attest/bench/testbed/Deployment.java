@@ -14,6 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +38,7 @@ public final class Deployment implements AutoCloseable {
     private final Topic output;
     private final Path directory;
     private final SortedMap<Integer, ChildProcess> workers = new TreeMap<>();
+    private @Nullable ReadDelay readDelay;
 
     public Deployment(Testbed testbed, SystemUnderTest system, Input input) throws IOException {
         this.testbed = testbed;
@@ -85,13 +89,27 @@ public final class Deployment implements AutoCloseable {
                 threadCount,
                 standbyCount,
                 traffic));
+        Map<String, String> environment = new HashMap<>(Map.of("JAVA_HOME", System.getProperty("java.home")));
+        if (readDelay != null) {
+            environment.putAll(readDelay.createEnvironment(getStateDirectory(index)));
+        }
         ChildProcess worker = new ChildProcess(
                 cores.confineCommand(command),
-                Map.of("JAVA_HOME", System.getProperty("java.home")),
+                environment,
                 directory.resolve(getWorkerName(index) + ".log"),
                 ChildProcess.Lifetime.ATTACHED);
         workers.put(index, worker);
         return worker.start();
+    }
+
+    /** Enables {@link #setReadDelay} for the workers that start from now on. */
+    public void enableReadDelays() throws IOException {
+        readDelay = new ReadDelay(directory);
+    }
+
+    /** Adds {@code delay} to each read of the state of worker {@code index}. */
+    public void setReadDelay(int index, Duration delay) {
+        Objects.requireNonNull(readDelay, "read delays are not enabled").setDelay(getStateDirectory(index), delay);
     }
 
     public ChildProcess getWorker(int index) {
