@@ -34,7 +34,7 @@ final class SimulatedHardware implements SpeedProbe {
         this.scheduler = scheduler;
     }
 
-    /** Requires that the worker has not started. */
+    /** The first call must precede the worker's start. */
     void setRecordCost(long cpuMicros, int readCount) {
         recordCpuMicros = cpuMicros;
         recordReadCount = readCount;

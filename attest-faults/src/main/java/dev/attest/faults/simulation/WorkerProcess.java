@@ -133,6 +133,11 @@ final class WorkerProcess {
         return threads;
     }
 
+    /** Returns the thread of the flushes and merges. */
+    SimulatedThread getJobThread() {
+        return jobThread;
+    }
+
     /** Requires that the worker has started. */
     boolean isControlThreadPaused() {
         return threads.get(threads.size()
