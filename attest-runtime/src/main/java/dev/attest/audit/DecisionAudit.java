@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param electionCount a {@link PartitionMonitor#getElectionCount} from before every unaudited transaction
  */
-record DecisionAudit(TaskHistory history, PartitionMonitor monitor, long electionCount) {
+record DecisionAudit(TaskHistory history, PartitionMonitor monitor, long electionCount, LateMarkerWait lateMarkerWait) {
     /** Gives false only if the last stable offsets that were read before the call prove commits. */
     CompletableFuture<Boolean> mayHaveLostDecision() {
         return electionCount < 0
@@ -36,10 +36,10 @@ record DecisionAudit(TaskHistory history, PartitionMonitor monitor, long electio
         }
         long firstOffset = Math.max(
                 startOffset, SnapshotCatalog.findRetainedStart(last.header()).offset());
-        return history.reader
-                .sendRequest(
+        return lateMarkerWait
+                .repeatLookup(history.reader.getNowMs(), minRequestMs -> history.reader.sendRequest(
                         "find the last stable offset of " + history.changelog,
-                        log -> log.getReportedStableOffset(history.changelog))
+                        log -> log.getReportedStableOffset(history.changelog)), stable -> stable < history.endOffset)
                 .thenCompose(stable -> stable < history.endOffset ? completedFuture(true) : mayHaveLostDecision())
                 .thenCompose(isSuspect -> !isSuspect
                         ? completedFuture(null)

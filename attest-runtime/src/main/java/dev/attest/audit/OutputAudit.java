@@ -44,6 +44,7 @@ public final class OutputAudit {
             long auditedPosition,
             long markerDeadlineMs,
             CompletableFuture<Void> markerWait,
+            LateMarkerWait lateMarkerWait,
             boolean requiresProof,
             boolean restoresMarkers,
             List<LostResults> losses) {}
@@ -156,7 +157,7 @@ public final class OutputAudit {
     CompletableFuture<List<LostResults>> auditAll(TaskHistory history) {
         return loadHistory(history)
                 .thenCompose(done -> auditPartitions(
-                        history, history.reader.getNowMs(), /* last= */ null, /* nextElectionCount= */ -1))
+                        history, history.reader.getNowMs(), /* awaitsLateMarkers= */ false, /* last= */ null, /* nextElectionCount= */ -1))
                 .thenApply(unaudited -> {
                     if (unaudited.size() > losses.size()) {
                         throw new LogException(
@@ -342,22 +343,25 @@ public final class OutputAudit {
     /**
      * Audits the transactions of {@code history}, after {@link #loadHistory}, and gives the partitions that have not passed.
      *
+     * @param awaitsLateMarkers whether the round has a {@link LateMarkerWait}
      * @param last the owner's last commit in {@code history}, for {@link DecisionAudit#checkChangelog}
      * @param nextElectionCount a {@link PartitionMonitor#getElectionCount} from before every later transaction
      */
     CompletableFuture<List<TopicPartition>> auditPartitions(
-            TaskHistory history, long markerDeadlineMs, @Nullable CommitPoint last, long nextElectionCount) {
+            TaskHistory history, long markerDeadlineMs, boolean awaitsLateMarkers, @Nullable CommitPoint last, long nextElectionCount) {
         CompletableFuture<Void> markerWait = markerDeadlineMs > history.reader.getNowMs()
                 ? history.reader.waitUntilMs(markerDeadlineMs)
                 : completedFuture(null);
+        LateMarkerWait lateMarkerWait = new LateMarkerWait(history.reader, awaitsLateMarkers && !markerWait.isDone() ? markerDeadlineMs + LateMarkerWait.TIMEOUT_MS : Long.MIN_VALUE);
         Round round = new Round(
                 history,
                 description,
                 monitor,
-                new DecisionAudit(history, monitor, electionCount),
+                new DecisionAudit(history, monitor, electionCount, lateMarkerWait),
                 auditedPosition,
                 markerDeadlineMs,
                 markerWait,
+                lateMarkerWait,
                 hasCheckpoint,
                 restoresMarkers,
                 losses);

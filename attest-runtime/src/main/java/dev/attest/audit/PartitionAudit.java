@@ -92,9 +92,18 @@ final class PartitionAudit {
                                                 state.highWatermark(),
                                                 writes.get(0).changelogEnd()))));
         return bound.thenCompose(done -> round.markerWait())
-                .thenCompose(done -> fetchState(round, round.markerDeadlineMs()))
+                .thenCompose(done -> round.lateMarkerWait().repeatLookup(round.markerDeadlineMs(), minRequestMs -> fetchState(round, minRequestMs), state -> state.isPresent() && hasLateMarker(writes, state.get())))
                 .thenCompose(
                         state -> state.isEmpty() ? completedFuture(false) : compareWrites(round, writes, state.get()));
+    }
+
+    /** A transaction that was already open in the previous round is not merely late. */
+    private boolean hasLateMarker(List<Write> writes, PartitionMonitor.State state) {
+        return hasStableOffsetMoved(state)
+                && writes.stream()
+                        .allMatch(write ->
+                                write.leaderEpoch() == state.leaderEpoch() && write.endOffset() < Long.MAX_VALUE)
+                && writes.stream().anyMatch(write -> isSuspect(write, state));
     }
 
     private CompletableFuture<Optional<PartitionMonitor.State>> fetchState(OutputAudit.Round round, long minRequestMs) {
@@ -206,10 +215,15 @@ final class PartitionAudit {
         return true;
     }
 
-    private void recordState(PartitionMonitor.State state) {
-        if (lastState == null
+    /** Returns false if the same transaction holds the last stable offset in {@code state} and in the previous round. */
+    private boolean hasStableOffsetMoved(PartitionMonitor.State state) {
+        return lastState == null
                 || lastState.stableOffset() != state.stableOffset()
-                || lastState.stableOffset() == lastState.highWatermark()) {
+                || lastState.stableOffset() == lastState.highWatermark();
+    }
+
+    private void recordState(PartitionMonitor.State state) {
+        if (hasStableOffsetMoved(state)) {
             stableSinceMs = state.timeMs();
         }
         blockedMs = state.timeMs() - stableSinceMs;

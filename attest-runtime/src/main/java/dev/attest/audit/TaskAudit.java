@@ -175,7 +175,7 @@ public final class TaskAudit {
                 .thenCompose(isDue -> isDue
                         ? outputs.loadHistory(history)
                                 .thenCompose(done -> tearCheck)
-                                .thenCompose(done -> auditPartitions(history, scheduling.getNowMs()))
+                                .thenCompose(done -> auditPartitions(history, scheduling.getNowMs(), /* awaitsLateMarkers= */ false))
                                 .thenAccept(unaudited -> {})
                         : completedFuture(null));
         return OrphanScope.fetchScope(
@@ -271,7 +271,7 @@ public final class TaskAudit {
         changelogEpoch = Math.max(changelogEpoch, checkedEpoch);
         long nowMs = scheduling.getNowMs();
         if (round == null && !writablePartitions.isEmpty() && nowMs >= nextRoundMs) {
-            startRound(nextRoundMs == Long.MIN_VALUE ? nowMs : Clock.computeNextTickMs(nowMs + TICK_MS / 2, TICK_MS));
+            startRound(nextRoundMs == Long.MIN_VALUE ? nowMs : Clock.computeNextTickMs(nowMs + TICK_MS / 2, TICK_MS), /* awaitsLateMarkers= */ true);
             nextRoundMs = Clock.computeNextTickMs(nowMs, context.intervalMs());
         }
         pollRound(PROGRESS_TIMEOUT_MS);
@@ -282,7 +282,7 @@ public final class TaskAudit {
         round = null;
         if (sealedCount == confirmedCount && getCommitHeader() != null) {
             renewalMs = Long.MIN_VALUE;
-            startRound(Clock.computeNextTickMs(scheduling.getNowMs() + FINAL_MARKER_DELAY_MS, FINAL_MARKER_DELAY_MS));
+            startRound(Clock.computeNextTickMs(scheduling.getNowMs() + FINAL_MARKER_DELAY_MS, FINAL_MARKER_DELAY_MS), /* awaitsLateMarkers= */ false);
         }
     }
 
@@ -316,13 +316,13 @@ public final class TaskAudit {
         nextRoundMs = Math.min(nextRoundMs, Clock.computeNextTickMs(scheduling.getNowMs(), RETRY_DELAY_MS));
     }
 
-    private void startRound(long markerDeadlineMs) {
+    private void startRound(long markerDeadlineMs, boolean awaitsLateMarkers) {
         reader = new EvidenceReader(changelog.log(), scheduling);
         var currentEpochs = fetchEpochs(scheduling.getNowMs() - TICK_MS, /* allowanceMs= */ 0);
         round = outputs.loadHistory(createHistory(barrierOffset)).thenCompose(loaded -> {
             TaskHistory history = createHistory(changelogEnd);
             CommitPoint coveredCommit = lastCommit;
-            return auditPartitions(history, markerDeadlineMs).thenCompose(unaudited -> {
+            return auditPartitions(history, markerDeadlineMs, awaitsLateMarkers).thenCompose(unaudited -> {
                 findBlockedOutput();
                 if (!unaudited.isEmpty()) {
                     if (outputs.getLosses().isEmpty()) {
@@ -345,10 +345,11 @@ public final class TaskAudit {
     }
 
     /** Requires that {@code history} has all confirmed transactions. */
-    private CompletableFuture<List<TopicPartition>> auditPartitions(TaskHistory history, long markerDeadlineMs) {
+    private CompletableFuture<List<TopicPartition>> auditPartitions(TaskHistory history, long markerDeadlineMs, boolean awaitsLateMarkers) {
         return outputs.auditPartitions(
                 history,
                 markerDeadlineMs,
+                awaitsLateMarkers,
                 lastCommit,
                 sealedCount > confirmedCount
                         ? electionCountAtSeal

@@ -546,6 +546,20 @@ class OutputAuditTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void lateMarkersDelayARoundButMakeItReadNoBatch() {
+        startWorkers(1, 0, AUDITED_TASK_COUNT, ROUND_DURATION_MS);
+        var changelog = environment.getPartition(environment.getTopics().getChangelog(), 0);
+        long readCount = changelog.getBatchReadCount();
+        long checkpointCount = countCheckpoints();
+
+        environment.cluster().setMaxMarkerDelayMs(2_000);
+        runFor(10 * ROUND_DURATION_MS);
+
+        assertThat(changelog.getBatchReadCount()).isEqualTo(readCount);
+        assertThat(countCheckpoints()).isGreaterThanOrEqualTo(checkpointCount + 10);
+    }
+
+    @Test
     void idleTaskAppendsNoCheckpoint() {
         startIdleWorker();
         runFor(ROUND_DURATION_MS);

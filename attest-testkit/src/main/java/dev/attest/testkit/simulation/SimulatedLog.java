@@ -345,7 +345,10 @@ public final class SimulatedLog implements Log {
         return connection.call(
                 new Route(Route.Kind.ADMIN, partition),
                 DELIVERY_TIMEOUT_MS,
-                createLeaderHandler(partition, leader -> leader.readBatches(offset)));
+                createLeaderHandler(partition, leader -> {
+ leader.recordBatchRead();
+ return leader.readBatches(offset);
+}));
     }
 
     @Override

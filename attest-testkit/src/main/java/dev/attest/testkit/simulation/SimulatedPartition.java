@@ -95,6 +95,7 @@ public final class SimulatedPartition {
     private long compactedEndOffset;
     private int leaderEpoch;
     private int outageCount;
+    private long batchReadCount;
 
     SimulatedPartition(SimulatedCluster cluster, TopicPartition name) {
         this.cluster = cluster;
@@ -212,6 +213,15 @@ public final class SimulatedPartition {
         }
         epochStartOffsets.replaceAll((epoch, start) -> Math.min(start, endOffset));
         electLeader();
+    }
+
+    void recordBatchRead() {
+        batchReadCount++;
+    }
+
+    /** Returns how many pages of batches were read through {@link SimulatedLog}, and not by a transaction's writer. */
+    public long getBatchReadCount() {
+        return batchReadCount;
     }
 
     /** Elects the leader of {@code staleEpoch} again, whose log has {@code recordCount} other records from {@code offset} on. */
