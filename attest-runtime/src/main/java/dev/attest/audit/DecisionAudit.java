@@ -37,9 +37,12 @@ record DecisionAudit(TaskHistory history, PartitionMonitor monitor, long electio
         long firstOffset = Math.max(
                 startOffset, SnapshotCatalog.findRetainedStart(last.header()).offset());
         return lateMarkerWait
-                .repeatLookup(history.reader.getNowMs(), minRequestMs -> history.reader.sendRequest(
-                        "find the last stable offset of " + history.changelog,
-                        log -> log.getReportedStableOffset(history.changelog)), stable -> stable < history.endOffset)
+                .repeatLookup(
+                        history.reader.getNowMs(),
+                        minRequestMs -> history.reader.sendRequest(
+                                "find the last stable offset of " + history.changelog,
+                                log -> log.getReportedStableOffset(history.changelog)),
+                        stable -> stable < history.endOffset)
                 .thenCompose(stable -> stable < history.endOffset ? completedFuture(true) : mayHaveLostDecision())
                 .thenCompose(isSuspect -> !isSuspect
                         ? completedFuture(null)

@@ -157,7 +157,11 @@ public final class OutputAudit {
     CompletableFuture<List<LostResults>> auditAll(TaskHistory history) {
         return loadHistory(history)
                 .thenCompose(done -> auditPartitions(
-                        history, history.reader.getNowMs(), /* awaitsLateMarkers= */ false, /* last= */ null, /* nextElectionCount= */ -1))
+                        history,
+                        history.reader.getNowMs(),
+                        /* awaitsLateMarkers= */ false,
+                        /* last= */ null,
+                        /* nextElectionCount= */ -1))
                 .thenApply(unaudited -> {
                     if (unaudited.size() > losses.size()) {
                         throw new LogException(
@@ -348,11 +352,19 @@ public final class OutputAudit {
      * @param nextElectionCount a {@link PartitionMonitor#getElectionCount} from before every later transaction
      */
     CompletableFuture<List<TopicPartition>> auditPartitions(
-            TaskHistory history, long markerDeadlineMs, boolean awaitsLateMarkers, @Nullable CommitPoint last, long nextElectionCount) {
+            TaskHistory history,
+            long markerDeadlineMs,
+            boolean awaitsLateMarkers,
+            @Nullable CommitPoint last,
+            long nextElectionCount) {
         CompletableFuture<Void> markerWait = markerDeadlineMs > history.reader.getNowMs()
                 ? history.reader.waitUntilMs(markerDeadlineMs)
                 : completedFuture(null);
-        LateMarkerWait lateMarkerWait = new LateMarkerWait(history.reader, awaitsLateMarkers && !markerWait.isDone() ? markerDeadlineMs + LateMarkerWait.TIMEOUT_MS : Long.MIN_VALUE);
+        LateMarkerWait lateMarkerWait = new LateMarkerWait(
+                history.reader,
+                awaitsLateMarkers && !markerWait.isDone()
+                        ? markerDeadlineMs + LateMarkerWait.TIMEOUT_MS
+                        : Long.MIN_VALUE);
         Round round = new Round(
                 history,
                 description,

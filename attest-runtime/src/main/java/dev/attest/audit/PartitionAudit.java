@@ -92,7 +92,11 @@ final class PartitionAudit {
                                                 state.highWatermark(),
                                                 writes.get(0).changelogEnd()))));
         return bound.thenCompose(done -> round.markerWait())
-                .thenCompose(done -> round.lateMarkerWait().repeatLookup(round.markerDeadlineMs(), minRequestMs -> fetchState(round, minRequestMs), state -> state.isPresent() && hasLateMarker(writes, state.get())))
+                .thenCompose(done -> round.lateMarkerWait()
+                        .repeatLookup(
+                                round.markerDeadlineMs(),
+                                minRequestMs -> fetchState(round, minRequestMs),
+                                state -> state.isPresent() && hasLateMarker(writes, state.get())))
                 .thenCompose(
                         state -> state.isEmpty() ? completedFuture(false) : compareWrites(round, writes, state.get()));
     }

@@ -175,7 +175,8 @@ public final class TaskAudit {
                 .thenCompose(isDue -> isDue
                         ? outputs.loadHistory(history)
                                 .thenCompose(done -> tearCheck)
-                                .thenCompose(done -> auditPartitions(history, scheduling.getNowMs(), /* awaitsLateMarkers= */ false))
+                                .thenCompose(done ->
+                                        auditPartitions(history, scheduling.getNowMs(), /* awaitsLateMarkers= */ false))
                                 .thenAccept(unaudited -> {})
                         : completedFuture(null));
         return OrphanScope.fetchScope(
@@ -271,7 +272,9 @@ public final class TaskAudit {
         changelogEpoch = Math.max(changelogEpoch, checkedEpoch);
         long nowMs = scheduling.getNowMs();
         if (round == null && !writablePartitions.isEmpty() && nowMs >= nextRoundMs) {
-            startRound(nextRoundMs == Long.MIN_VALUE ? nowMs : Clock.computeNextTickMs(nowMs + TICK_MS / 2, TICK_MS), /* awaitsLateMarkers= */ true);
+            startRound(
+                    nextRoundMs == Long.MIN_VALUE ? nowMs : Clock.computeNextTickMs(nowMs + TICK_MS / 2, TICK_MS),
+                    /* awaitsLateMarkers= */ true);
             nextRoundMs = Clock.computeNextTickMs(nowMs, context.intervalMs());
         }
         pollRound(PROGRESS_TIMEOUT_MS);
@@ -282,7 +285,9 @@ public final class TaskAudit {
         round = null;
         if (sealedCount == confirmedCount && getCommitHeader() != null) {
             renewalMs = Long.MIN_VALUE;
-            startRound(Clock.computeNextTickMs(scheduling.getNowMs() + FINAL_MARKER_DELAY_MS, FINAL_MARKER_DELAY_MS), /* awaitsLateMarkers= */ false);
+            startRound(
+                    Clock.computeNextTickMs(scheduling.getNowMs() + FINAL_MARKER_DELAY_MS, FINAL_MARKER_DELAY_MS),
+                    /* awaitsLateMarkers= */ false);
         }
     }
 
@@ -345,7 +350,8 @@ public final class TaskAudit {
     }
 
     /** Requires that {@code history} has all confirmed transactions. */
-    private CompletableFuture<List<TopicPartition>> auditPartitions(TaskHistory history, long markerDeadlineMs, boolean awaitsLateMarkers) {
+    private CompletableFuture<List<TopicPartition>> auditPartitions(
+            TaskHistory history, long markerDeadlineMs, boolean awaitsLateMarkers) {
         return outputs.auditPartitions(
                 history,
                 markerDeadlineMs,

@@ -343,12 +343,10 @@ public final class SimulatedLog implements Log {
     @Override
     public CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset) {
         return connection.call(
-                new Route(Route.Kind.ADMIN, partition),
-                DELIVERY_TIMEOUT_MS,
-                createLeaderHandler(partition, leader -> {
- leader.recordBatchRead();
- return leader.readBatches(offset);
-}));
+                new Route(Route.Kind.ADMIN, partition), DELIVERY_TIMEOUT_MS, createLeaderHandler(partition, leader -> {
+                    leader.recordBatchRead();
+                    return leader.readBatches(offset);
+                }));
     }
 
     @Override
