@@ -63,3 +63,20 @@ session's.
 
 An owner of 0.1.0 or 0.2.0 checks no gap, and its barrier names no session. [The upgrade](old-releases.md) therefore fences every
 session once.
+
+## A fence that the coordinator loses
+
+**Found by** generated damage, in 1 of about 6,000 seeds. `__transaction_state` lost its tail while an owner was paused. A fence before the loss is undone by it. A fence after it raises an earlier epoch, and can arrive at exactly the one that the producer holds. The owner then committed after its successor, results repeated, and the fork halted the task.
+
+**Fix:** every commit runs the `GapCheck` if at least three offsets lie between it and its predecessor. A successor's commit needs that many: the predecessor's marker, a barrier and itself. An owner's own markers leave at most two while it commits in every transaction of its session, so the check that was rejected above for its fetch is now rare. A successor that has not appended yet finds the old owner's commit with its own first check.
+
+| Rejected | Why |
+| --- | --- |
+| Raise the epoch by more than 1 | It moves the coincidence, and does nothing for a fence before the loss |
+| Check after a pause above the failure timeout | Safety would rest on clocks |
+
+**Tests:** `LostClaimTest#ownerWhoseFenceIsLostCommitsNoFork`, and `LOST_FENCES` in the model, which also held with one election of the control topic, after 54 million states.
+
+**Cost:** one fetch from the leader for a task's first commit after several audit checkpoints, or after markers of transactions in which it had no record. It was not timed.
+
+**Limit:** if the changelog loses its tail as well, the successor's commit can fit into a shorter gap.

@@ -32,8 +32,9 @@ For payments, the output excludes a lost tail: every result after the state must
 
 These were the simulation's:
 
-- A commit's input was taken from its worker's latest fetches, which a lost input tail can replace before the commit is decided. A copy of the fetches at a tear fixed one seed, and the next had a second cursor instead. The leader epoch of the commit's position now selects them.
+- A commit's input was taken from its worker's latest fetches, which a lost input tail can replace before the commit is decided. A copy of the fetches at a tear fixed one seed, and the next had a second cursor instead. The topic ID and the leader epoch of the commit's position now select them.
 - An unread record was required although its mirror had lost it, like any lost tail.
+- The operator corrected only slow clocks. A fast worker kept the time of a former, slow majority, since no other majority formed.
 - The adoption of a snapshot continued the state of its parent commit instead of the snapshot's.
 - A copy of 3.5 MB needs 175 s at the simulated limit of 20 kB/s, and the run ended after 150 s. This was also the undiagnosed transfer of an earlier campaign.
 

@@ -23,4 +23,4 @@ On Kafka 4.3 and later no transaction counted as hanging, because a worker can w
 
 If the partitions then lose the later transaction, or are deleted, nothing tells the coordinator from a slow one that will complete the commit. The session could then continue, so no fence may pass. The tasks stalled for good, and the simulation's test ignored that failure.
 
-A newly elected coordinator repeats the markers, and no partition refuses them any more. A worker has no ACL to elect one, so the fence's error, which the stall and `attest recover` print, now names that remedy. The simulated operator follows it only where the simulated coordinator needs it, so any other fence that does not end still fails the run (`StuckTransactionTest`). This was not reproduced on a real broker.
+A newly elected coordinator repeats the markers, and no partition refuses them any more. A worker has no ACL to elect one, so the fence's error, which the stall and `attest recover` print, now names that remedy. The simulated operator follows it only where the simulated coordinator needs it, so any other fence that does not end still fails the run (`StuckTransactionTest`). A stuck abort passes the fence, and leaves its transaction open, so the timeout of a command that reads the changelog names the remedy too. This was not reproduced on a real broker.

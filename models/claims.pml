@@ -8,6 +8,8 @@
  * - A session whose claim is lost is paused: it never notices the loss, and reads no record of a later leader epoch.
  *
  * UNNAMED_SESSIONS adds rotations, lost barriers and the gap check. Without it, the fences alone must prevent a fork.
+ * LOST_FENCES also lets a coordinator lose a fence. Another session's commit then leaves a gap of at least three offsets: the
+ * marker of the owner's last commit, a barrier and that commit. Every commit checks such a gap.
  * OLDER_RELEASE makes session 0 one that checks no gap, and that exists before the feature level rises to 3.
  */
 #define SESSION_COUNT 3
@@ -71,7 +73,9 @@ inline write_commit(s) {
 #endif
 
 /* A commit that refills the offsets up to a lost barrier leaves the gap empty. */
-#ifdef NO_BARRIER_READ_BACK
+#if defined(LOST_FENCES) && !defined(NO_CHECK_OF_LONG_GAP)
+#define FINDS_CONFLICT(s) ((overtaken_sessions | (checking_sessions & lost_barriers)) & BIT(s))
+#elif defined(NO_BARRIER_READ_BACK)
 #define FINDS_CONFLICT(s) (checking_sessions & overtaken_sessions & ~lost_barriers & BIT(s))
 #else
 #define FINDS_CONFLICT(s) (checking_sessions & (overtaken_sessions | lost_barriers) & BIT(s))
@@ -143,6 +147,9 @@ active [SESSION_COUNT] proctype run_session() {
        confirmed_epoch[_pid] = control_epoch }
   :: d_step { phase[_pid] == RUNNING && !(fenced_sessions & BIT(_pid)) && commit_count < MAX_COMMITS &&
        !FAILS_GAP_CHECK(_pid) -> write_commit(_pid) }
+#ifdef LOST_FENCES
+  :: d_step { fenced_sessions & BIT(_pid) -> fenced_sessions = fenced_sessions - BIT(_pid) }
+#endif
 #ifdef UNNAMED_SESSIONS
   /* The changelog loses the session's barriers, or they name no session. */
   :: d_step { phase[_pid] == AWAITING_BARRIER -> written_epochs[_pid] = 0 }

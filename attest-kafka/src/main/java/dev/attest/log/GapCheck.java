@@ -10,26 +10,41 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Reads the changelog from an owner's previous record up to its open transaction. Another commit there shows a second
- * owner, which is unfenced only if the control topic has lost a claim. That commit can also have replaced the previous
+ * owner, which is unfenced only if Kafka has lost a claim or a fence. That commit can also have replaced the previous
  * record, so that one is read back even if the gap is empty ({@code models/claims.pml}).
  */
 public final class GapCheck {
-    /** An owner's previous record. {@code isOwnBatch} tests the batch that now holds {@code offset}, given its page. */
-    public record Start(long offset, BiPredicate<BatchHeader, BatchPage> isOwnBatch) {
+    /** A successor's commit follows the marker of the previous record, and a barrier. */
+    private static final int MIN_SUCCESSOR_OFFSET_COUNT = 3;
+
+    /**
+     * An owner's previous record.
+     *
+     * @param isOwnBatch tests the batch that now holds {@code offset}, given its page
+     * @param skipsShortGap whether only a gap with room for a successor's commit is read
+     */
+    public record Start(long offset, BiPredicate<BatchHeader, BatchPage> isOwnBatch, boolean skipsShortGap) {
+        /** For a session that every successor fences, so that its ordinary commits need no fetch. */
+        public Start withoutShortGap() {
+            return new Start(offset, isOwnBatch, /* skipsShortGap= */ true);
+        }
+
         public static Start atBarrier(long offset, byte[] value) {
             return new Start(
                     offset,
                     (batch, page) -> batch.kind() == BatchHeader.Kind.PLAIN
                             && page.decodeRecords(batch).stream()
                                     .anyMatch(record ->
-                                            record.offset() == offset && Arrays.equals(record.value(), value)));
+                                            record.offset() == offset && Arrays.equals(record.value(), value)),
+                    /* skipsShortGap= */ false);
         }
 
         public static Start atCommit(long offset, TransactionId transaction) {
             return new Start(
                     offset,
                     (batch, page) -> batch.kind() == BatchHeader.Kind.TRANSACTIONAL
-                            && batch.getTransactionId().equals(transaction));
+                            && batch.getTransactionId().equals(transaction),
+                    /* skipsShortGap= */ false);
         }
     }
 
@@ -62,6 +77,9 @@ public final class GapCheck {
     }
 
     private CompletableFuture<Void> checkGap() {
+        if (start.skipsShortGap() && endOffset - start.offset() - 1 < MIN_SUCCESSOR_OFFSET_COUNT) {
+            return CompletableFuture.completedFuture(null);
+        }
         return start.offset() < endOffset
                 ? checkFrom(start.offset())
                 : createFailure("has lost acknowledged records: it appended at offset " + endOffset

@@ -322,7 +322,7 @@ public final class ChangelogSource implements AutoCloseable {
     private void readToEnd(int partition, CommitReader commits, long minimumEnd, Consumer<CommittedRecord> action) {
         BlockingScheduling waits = scheduling.get();
         String description = "the next record of " + topicName + "-" + partition
-                + ", or for the end of a transaction that is open there";
+                + ", or for the end of a transaction that is open there. If that stays open while all brokers are up, restart the transaction coordinator";
         long endOffset = Long.MAX_VALUE;
         while (commits.getPosition() < endOffset) {
             long position = commits.getPosition();

@@ -82,11 +82,11 @@ public final class EvidenceWriter {
     }
 
     /**
-     * Returns the task's barrier or its last commit, or null once a commit has the session's current ID. A successor
-     * fences the writer of that commit even if its claim is lost.
+     * Returns the task's barrier or its last commit. Once a commit has the session's current ID, a successor fences its writer
+     * even if the claim is lost, so only a lost fence remains to be found.
      */
-    public GapCheck.@Nullable Start findGapStart() {
-        return claim.getSession().getId().equals(lastCommitSessionId) ? null : lastRecord;
+    public GapCheck.Start getGapStart() {
+        return claim.getSession().getId().equals(lastCommitSessionId) ? lastRecord.withoutShortGap() : lastRecord;
     }
 
     /** Notes the end offsets of the task's transaction, which {@code writer} has just committed. */

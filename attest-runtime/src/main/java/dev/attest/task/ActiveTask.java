@@ -500,7 +500,7 @@ final class ActiveTask implements Participant {
 
     @Override
     public GapCheck.@Nullable Start findGapStart() {
-        return state.getEvidenceWriter().findGapStart();
+        return state.getEvidenceWriter().getGapStart();
     }
 
     @Override

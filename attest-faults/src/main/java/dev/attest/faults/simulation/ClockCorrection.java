@@ -20,10 +20,17 @@ record ClockCorrection(Environment environment, Fleet fleet, History history, In
                         && hasInputGap(copy.partition()));
         if (isJustified) {
             environment.recorder().note("slow clocks corrected", "");
-            fleet.listProcesses().stream()
-                    .map(WorkerProcess::getClock)
-                    .filter(clock ->
-                            clock.getEpochMs() < environment.scheduler().getEpochMs())
+            long nowMs = environment.scheduler().getEpochMs();
+            var clocks =
+                    fleet.listProcesses().stream().map(WorkerProcess::getClock).toList();
+            long slowCount =
+                    clocks.stream().filter(clock -> clock.getEpochMs() < nowMs).count();
+            long fastCount =
+                    clocks.stream().filter(clock -> clock.getEpochMs() > nowMs).count();
+            // A worker keeps the time of a former, slow majority until another majority replaces it.
+            boolean needsFastClocks = slowCount > 0 && 2 * fastCount >= clocks.size();
+            clocks.stream()
+                    .filter(clock -> needsFastClocks || clock.getEpochMs() < nowMs)
                     .forEach(clock -> clock.setEpochOffsetMs(0));
         }
     }

@@ -2,6 +2,7 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.History;
@@ -12,6 +13,7 @@ import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +92,33 @@ class LostClaimTest extends LoadedFleetTestBase {
         assertThat(hasTombstone).as("a rotation has removed the old claims").isTrue();
 
         assertSingleResultAfterLoss(renewalOffset);
+    }
+
+    @Test
+    void ownerWhoseFenceIsLostCommitsNoFork() {
+        restartIdleWorker();
+        commitInput(0);
+        WorkerProcess owner = getFirstProcess();
+        UUID sessionId = getControl().readCommitted(0).stream()
+                .filter(record -> record.value() != null)
+                .map(record -> ControlCodec.decodeValue(record.value()))
+                .filter(record -> record instanceof ControlRecord.Claim claim && claim.partition() == 0)
+                .map(record -> ((ControlRecord.Claim) record).sessionId())
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+        owner.getConnection()
+                .setRoutesDown(
+                        route -> route.target().equals(environment.getTopics().getControl()));
+        Runnable resumeOwner = owner.pause();
+        runFor(1_000);
+        var transactionLog = environment.cluster().getTransactionLog();
+        long fenceOffset = transactionLog.getEndOffset();
+
+        assertSingleResultAfterTakeover(() -> {
+            transactionLog.truncateTo(
+                    fenceOffset, id -> id.getMostSignificantBits() == sessionId.getMostSignificantBits());
+            resumeOwner.run();
+        });
     }
 
     @Test

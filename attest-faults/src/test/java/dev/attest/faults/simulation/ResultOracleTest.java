@@ -10,6 +10,8 @@ import dev.attest.faults.simulation.oracle.Deviation;
 import dev.attest.faults.simulation.oracle.ResultOracle;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.ProducerRecords;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.nio.charset.StandardCharsets;
@@ -131,12 +133,15 @@ class ResultOracleTest extends LoadedFleetTestBase {
                 new SimulatedTransactionLog.Conflict(false, partition -> !partition.equals(output.getName())));
         producer.appendTo(0);
         OffsetRange range = new OffsetRange(offset, offset + 1);
-        fetched.get(0).onFetch(input.getName(), range, input.getLeaderEpoch(), input.readCommitted(offset));
+        fetched.get(0).onFetch(input, range, input.getLeaderEpoch(), input.readCommitted(offset));
         assertThat(scheduler.runUntil(() -> !output.readCommitted(outputOffset).isEmpty(), 20_000))
                 .isTrue();
 
-        // The worker's next fetch follows a lost tail.
-        fetched.get(0).onFetch(input.getName(), range, input.getLeaderEpoch() + 1, List.of());
+        // The worker's next fetches follow a lost tail, and a recreation of the topic.
+        fetched.get(0).onFetch(input, range, input.getLeaderEpoch() + 1, List.of());
+        SimulatedCluster other = new SimulatedCluster(new Scheduler(2));
+        other.createTopic(input.getName().topic(), 1, 1 << 20);
+        fetched.get(0).onFetch(other.getPartition(input.getName()), range, 0, List.of());
         runFor(20_000);
 
         assertThat(listDifferences()).isEmpty();

@@ -1,15 +1,22 @@
 package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.recovery.Recovery;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +88,27 @@ class StuckTransactionTest extends LoadedFleetTestBase {
         runFor(30_000);
         assertThat(readPartition(output.getName().topic()))
                 .hasSameSizeAs(readPartition(environment.listExternalInputs().get(0)));
+    }
+
+    /** Another client's transaction stands for an abort whose markers the coordinator has cancelled, which passes the fence. */
+    @Test
+    void commandThatWaitsForAnOpenTransactionNamesTheRemedy() {
+        startWorkers(1, 0, 1, 4_000);
+        producer.stop();
+        fleet.machines().get(0).setEnabled(false);
+        fleet.machines().get(0).getProcess().requestStop();
+        runFor(20_000);
+        var transaction = environment.cluster().beginTransaction();
+        transaction.append(new ProducerRecord<>(environment.getTopics().getChangelog(), 0, new byte[1], new byte[1]));
+        var unused = new ControlWriter(
+                        environment.cluster().connect(), environment.getTopics().getControl())
+                .append(new ControlRecord.Halt(0, "a worker's finding"));
+        runFor(1_000);
+
+        assertThatThrownBy(() -> new RecoverProcess(
+                                environment, fleet, new History(environment.workload(), 1), StateDisk.createEmpty(1))
+                        .runCommand(Set.of(), Recovery::resumeTasks))
+                .hasMessageContaining(Operator.RESTART_ADVICE);
     }
 
     private List<ConsumerRecord<byte[], byte[]>> readPartition(String topic) {

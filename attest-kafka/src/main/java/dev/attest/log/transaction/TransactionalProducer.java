@@ -254,7 +254,7 @@ final class TransactionalProducer {
 
         private CompletableFuture<Void> checkGaps() {
             return waitFor(
-                    "reading the changelog before the session's first commit of a task",
+                    "reading the changelog since a task's previous record",
                     GapCheck.checkGaps(
                             transport::readBatches,
                             request.gapStarts(),

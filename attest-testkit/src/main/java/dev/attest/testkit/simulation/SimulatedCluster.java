@@ -187,7 +187,10 @@ public final class SimulatedCluster {
 
     public void addPartition(String topic) {
         List<SimulatedPartition> partitions = getTopic(topic).partitions();
-        partitions.add(new SimulatedPartition(this, new TopicPartition(topic, partitions.size())));
+        partitions.add(new SimulatedPartition(
+                this,
+                new TopicPartition(topic, partitions.size()),
+                getTopic(topic).id()));
     }
 
     public void deleteTopic(String name) {

@@ -46,7 +46,7 @@ public final class SimulatedLog implements Log {
     @FunctionalInterface
     public interface FetchListener {
         void onFetch(
-                TopicPartition partition,
+                SimulatedPartition partition,
                 OffsetRange range,
                 int leaderEpoch,
                 List<ConsumerRecord<byte[], byte[]>> records);

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -82,6 +83,7 @@ public final class SimulatedPartition {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final TopicPartition name;
+    private final UUID topicId;
     private final List<Entry> entries = new ArrayList<>();
     private final Map<Long, ProducerState> producerStates = new HashMap<>();
 
@@ -97,10 +99,15 @@ public final class SimulatedPartition {
     private int outageCount;
     private long batchReadCount;
 
-    SimulatedPartition(SimulatedCluster cluster, TopicPartition name) {
+    SimulatedPartition(SimulatedCluster cluster, TopicPartition name, UUID topicId) {
+        this.topicId = topicId;
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.name = name;
+    }
+
+    public UUID getTopicId() {
+        return topicId;
     }
 
     public TopicPartition getName() {

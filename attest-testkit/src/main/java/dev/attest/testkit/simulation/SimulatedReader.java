@@ -255,7 +255,7 @@ final class SimulatedReader implements LogReader {
             if (batch != null) {
                 listener.get()
                         .onFetch(
-                                partition,
+                                fetched.leader(),
                                 new OffsetRange(
                                         Math.max(0, position.offset()),
                                         batch.next().offset()),

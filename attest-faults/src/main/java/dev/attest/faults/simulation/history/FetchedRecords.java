@@ -2,21 +2,25 @@ package dev.attest.faults.simulation.history;
 
 import dev.attest.log.OffsetRange;
 import dev.attest.testkit.simulation.SimulatedLog;
+import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input records that the brokers gave one process. A damaged log uses an offset several times, and a process can fetch the
- * later record before its commit of the earlier one is decided. The leader epoch of the commit's position tells them apart.
+ * later record before its commit of the earlier one is decided. The topic ID and the leader epoch of the commit's position tell them apart.
  */
 public final class FetchedRecords implements SimulatedLog.FetchListener {
-    private record Fetch(OffsetRange range, int leaderEpoch, List<ConsumerRecord<byte[], byte[]>> records) {}
+    private record Fetch(
+            UUID topicId, OffsetRange range, int leaderEpoch, List<ConsumerRecord<byte[], byte[]>> records) {}
 
     private final List<String> topics;
     private final Map<TopicPartition, List<Fetch>> fetches = new HashMap<>();
@@ -27,21 +31,25 @@ public final class FetchedRecords implements SimulatedLog.FetchListener {
 
     @Override
     public void onFetch(
-            TopicPartition partition,
+            SimulatedPartition partition,
             OffsetRange range,
             int leaderEpoch,
             List<ConsumerRecord<byte[], byte[]>> records) {
-        if (topics.contains(partition.topic())) {
-            fetches.computeIfAbsent(partition, key -> new ArrayList<>()).add(new Fetch(range, leaderEpoch, records));
+        if (topics.contains(partition.getName().topic())) {
+            fetches.computeIfAbsent(partition.getName(), key -> new ArrayList<>())
+                    .add(new Fetch(partition.getTopicId(), range, leaderEpoch, records));
         }
     }
 
-    /** Returns the records in {@code range} that were fetched last, up to {@code leaderEpoch} unless that is -1. */
-    List<ConsumerRecord<byte[], byte[]>> listRecords(TopicPartition partition, OffsetRange range, int leaderEpoch) {
+    /** Returns the records in {@code range} that were fetched last, of {@code topicId} unless that is null, and up to {@code leaderEpoch} unless that is -1. */
+    List<ConsumerRecord<byte[], byte[]>> listRecords(
+            TopicPartition partition, @Nullable UUID topicId, OffsetRange range, int leaderEpoch) {
         int maxEpoch = leaderEpoch < 0 ? Integer.MAX_VALUE : leaderEpoch;
         NavigableMap<Long, ConsumerRecord<byte[], byte[]>> byOffset = new TreeMap<>();
         for (Fetch fetch : fetches.getOrDefault(partition, List.of())) {
-            if (fetch.range().start() >= range.end() || fetch.range().end() <= range.start()) {
+            if ((topicId != null && !topicId.equals(fetch.topicId()))
+                    || fetch.range().start() >= range.end()
+                    || fetch.range().end() <= range.start()) {
                 continue;
             }
             var records = fetch.records().stream()

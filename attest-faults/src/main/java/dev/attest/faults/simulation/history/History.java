@@ -218,7 +218,14 @@ public final class History {
             List<ConsumerRecord<byte[], byte[]>> records = isLogDamaged
                     ? Objects.requireNonNull(fetchedRecords.get(workersBySession.get(event.sessionId())))
                             .listRecords(
-                                    input, new OffsetRange(from, to), position == null ? -1 : position.leaderEpoch())
+                                    input,
+                                    event.commit()
+                                            .header()
+                                            .progress()
+                                            .topicIds()
+                                            .get(topic),
+                                    new OffsetRange(from, to),
+                                    position == null ? -1 : position.leaderEpoch())
                     : List.copyOf(
                             getInputs(topic, input.partition()).subMap(from, to).values());
             covered.put(name, records);
