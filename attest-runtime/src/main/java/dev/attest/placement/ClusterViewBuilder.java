@@ -114,7 +114,8 @@ final class ClusterViewBuilder {
                 member.missesBrokersSince(cutStartMs),
                 laggingMs >= 0 && laggingMs < settings.maxCatchUpMs(),
                 details.speed(),
-                membership.isDegraded(member));
+                membership.isDegraded(member),
+                member.getState() instanceof MemberState.Leaving leaving ? nowMs - leaving.sinceMs() : 0);
     }
 
     /**

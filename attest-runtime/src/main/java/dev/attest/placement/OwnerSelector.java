@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a task whose owner cannot keep it to the copy that can run it soonest, whatever the target says. */
 final class OwnerSelector {
+    /** A longer wait delays the leaving worker's own restart, so that the steps of a rolling restart pile up. */
+    static final long MAX_WARM_UP_WAIT_MS = 5_000;
+
     private final ClusterView cluster;
     private final ReconcilerSettings settings;
     private final Map<WorkerView, Double> loads = new HashMap<>();
@@ -153,7 +156,7 @@ final class OwnerSelector {
         }
         // A leaving owner still runs the task. It does not wait for transfers of other tasks, which defer the warm-up.
         boolean awaitsReceiver = owner.status() == Status.LEAVING
-                && ((best.isWarmUpPending(task) && !best.isReceivingFiles())
+                && ((best.isWarmUpPending(task) && !best.isReceivingFiles() && owner.leavingMs() < MAX_WARM_UP_WAIT_MS)
                         || (owner.hasPhase(task, PhaseName.RUNNING) && !fitsInBatch(task, best)));
         boolean lacksCapacity =
                 owner.isDegraded() && owner.acceptsTasks() && (best.isLagging() || !best.isMuchFasterThan(owner));

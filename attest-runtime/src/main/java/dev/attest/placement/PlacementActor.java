@@ -64,8 +64,10 @@ public final class PlacementActor implements Actor, AutoCloseable {
         }
 
         long step(long nowMs) {
-
-            context.control().expediteReads();
+            // Each reader that waits on the control topic slows its appends.
+            if (election.isObserver(nowMs)) {
+                context.control().expediteReads();
+            }
             boolean hasBacklog = reader.read(record -> readHeartbeat(record, nowMs));
             membership.applyEndReports(nowMs);
             if (hasBacklog) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCutOff whether it has missed a broker for long enough to lose its stalled tasks
  * @param isCatchingUp whether it has recently fallen behind with its input
  * @param isDegraded whether its {@code speed} is a bottleneck that most other workers do not have
+ * @param leavingMs for how long it has been {@link Status#LEAVING}, or 0
  */
 record WorkerView(
         WorkerId id,
@@ -30,7 +31,8 @@ record WorkerView(
         boolean isCutOff,
         boolean isCatchingUp,
         @Nullable SpeedReport speed,
-        boolean isDegraded) {
+        boolean isDegraded,
+        long leavingMs) {
     /** What its {@link MemberState} and its failure score mean for placement. */
     enum Status {
         /** Has neither reported its copies nor timed out. Its tasks stay where they are. */
@@ -46,7 +48,8 @@ record WorkerView(
     }
 
     static WorkerView createWithoutCopies(WorkerId id, Status status, String zone) {
-        return new WorkerView(id, status, zone, 1, Map.of(), Set.of(), Reachability.UNKNOWN, false, false, null, false);
+        return new WorkerView(
+                id, status, zone, 1, Map.of(), Set.of(), Reachability.UNKNOWN, false, false, null, false, 0);
     }
 
     boolean isAvailable() {

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * thread polls it; {@link #isPending} is thread-safe.
  */
 public final class Resumption {
+    /** Restarts whenever another task runs, because a slow machine needs the priority most. */
     private static final long TIMEOUT_MS = 15_000;
 
     private final OwnershipContext ownership;
     private volatile boolean isPending = true;
     private long replacementMs;
-    private long deadlineMs = Long.MAX_VALUE;
+    private long deadlineMs;
+    private long maxRunningCount = -1;
 
     /** By {@code replacementMs}, a coordinator that was running would have moved the tasks of the previous process. */
     public Resumption(OwnershipContext ownership, long replacementMs) {
@@ -37,7 +39,13 @@ public final class Resumption {
             replacementMs = Long.MAX_VALUE;
             tasks.forEach(task -> replacePredecessor(task.getPartition()));
         }
-        deadlineMs = Math.min(deadlineMs, nowMs + TIMEOUT_MS);
+        long runningCount = tasks.stream()
+                .filter(task -> task.getReporter().getReport().phase() == PhaseName.RUNNING)
+                .count();
+        if (runningCount > maxRunningCount) {
+            maxRunningCount = runningCount;
+            deadlineMs = nowMs + TIMEOUT_MS;
+        }
         isPending = isPending && nowMs < deadlineMs && tasks.stream().anyMatch(this::isResuming);
         return !isPending;
     }

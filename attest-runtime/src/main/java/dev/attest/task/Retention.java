@@ -54,8 +54,13 @@ final class Retention implements AutoCloseable {
         }
         long ageMs = host.getNowMs() - sinceMs;
         if (!isExamined && !host.isClosing()) {
+            // A restarted worker can have hundreds of these, beside tasks that are still catching up.
+            if (!host.hasRestoreBudget()) {
+                return;
+            }
             isExamined = true;
             copy.open();
+            host.chargeRestoreBudget(0);
         }
         if ((host.isClosing() || isDeleted || ageMs >= OPEN_MS) && copy.pollCheckpoint(host)) {
             copy.close();

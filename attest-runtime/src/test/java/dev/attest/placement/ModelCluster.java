@@ -39,6 +39,7 @@ final class ModelCluster {
         final int threadCount;
         Status status = Status.AVAILABLE;
         boolean isLagging;
+        long leavingMs;
 
         final Map<Integer, CopyReport> copies = new TreeMap<>();
 
@@ -166,7 +167,8 @@ final class ModelCluster {
                         worker.isLagging
                                 ? new SpeedReport(new Speed(50, 100), true, false, SpeedReport.MIN_LAGGING_WAIT_MS, 0)
                                 : null,
-                        false);
+                        false,
+                        worker.leavingMs);
     }
 
     /** Plans once, and checks the rules that hold for every plan. */
