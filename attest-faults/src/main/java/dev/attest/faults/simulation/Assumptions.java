@@ -1,5 +1,9 @@
 package dev.attest.faults.simulation;
 
+import org.apache.kafka.common.TopicPartition;
+import dev.attest.store.CommitPoint;
+import dev.attest.log.PublishedOffset;
+import dev.attest.control.PublishedCommit;
 import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
@@ -25,6 +29,10 @@ final class Assumptions {
     private final Fleet fleet;
     private boolean looksNew;
     private boolean isTruncationPending;
+
+    /** By damage, which is not the owners' truncation. */
+    private boolean hasDeletedChangelogRecords;
+
     private boolean hasStartedAsNew;
 
     /** By task and by the offset of each of its commits, the ends of all changelogs at that time. */
@@ -90,6 +98,8 @@ final class Assumptions {
         } else if (event instanceof Event.LogDamaged damaged && damaged.kind().equals("TRUNCATE_CHANGELOG")) {
             // The event precedes the truncation.
             isTruncationPending = true;
+        } else if (event instanceof Event.LogDamaged damaged && damaged.kind().matches("(TRIM|DELETE)_CHANGELOG")) {
+            hasDeletedChangelogRecords = true;
         } else if (event instanceof Event.IncidentEnded && isTruncationPending) {
             isTruncationPending = false;
             if (!hasChangelog()) {
@@ -110,11 +120,25 @@ final class Assumptions {
             if (ends != null
                     && hasChangelog()
                     && hasSharedOutput()
+                    && !hasDeletedChangelogRecords
+                    && !hasLaterCommit(task, verified.store().getLastCommit())
                     && streamTasks()
                             .anyMatch(other -> other != task && !reachesBack(getChangelog(other), ends.get(other)))) {
                 tasksWithUnattributableResults.add(task);
             }
         }
+    }
+
+    /** Returns whether the consumer group or a worker's disk has a commit of {@code task} after {@code last}. */
+    private boolean hasLaterCommit(int task, @Nullable CommitPoint last) {
+        long sequence = last == null ? 0 : last.header().sequence();
+        Map<TopicPartition, PublishedOffset> offsets = new HashMap<>(cluster.getGroupOffsets());
+        offsets.keySet().removeIf(partition -> partition.partition() != task);
+        return PublishedCommit.streamCommits(offsets).anyMatch(commit -> commit.sequence() > sequence)
+                || fleet.listEnabled().stream()
+                        .map(Machine::getDisk)
+                        .anyMatch(disk -> !disk.damagedPartitions().contains(task)
+                                && disk.durableSequences().getOrDefault(task, 0L) > sequence);
     }
 
     private boolean hasSharedOutput() {
