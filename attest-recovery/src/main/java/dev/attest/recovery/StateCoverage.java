@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import java.util.stream.IntStream;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.InputRange;
@@ -89,7 +90,7 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
         return InputMoves.getHandover(progress, name).equals(HandoverState.HELD);
     }
 
-    /** Checks the results after the state that precede the last run of ascending input offsets. */
+    /** Checks the results after the state, unless they are one run of ascending input offsets. */
     private void checkEarlierHistories(TaskResults results) {
         InputPosition position = progress.positions().get(results.getName());
         if (position == null ? isHeld(results.getName()) : FormerPositions.isFormer(position)) {
@@ -115,6 +116,14 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
                         || InputProbe.hasElectionFrom(log, results.input(), startOffset))) {
             addPossibleLoss(results.output() + " lacks the earliest results that can follow its state, and "
                     + results.input() + " can have lost their records");
+        }
+        if (!earlier.isEmpty()) {
+            // The last run is then of a later history, and the input can have lost that one too.
+            earlier.addAll(
+                    0,
+                    IntStream.range(0, results.countResultsFrom(startOffset))
+                            .mapToObj(results.results()::getRecord)
+                            .toList());
         }
         removeStateResults(earlier, LostInput.findStateOffset(log, results.input(), progress));
         addUnmatchedResults(results, earlier);

@@ -66,6 +66,24 @@ class StateCoverageTest extends PlanTestBase {
     }
 
     @Test
+    void lostReplacementOfTheTailThatTheStateHasIsPrinted() {
+        long offset = getInput().getOffsets().end();
+        for (int index = 0; index < 3; index++) {
+            appendPayment("lost-" + index, 1);
+        }
+        runWorker();
+        StateDisk disk = machine.getDisk().copy(1);
+        getInput().truncateTo(offset);
+        continueWithAnotherMerchant();
+        getInput().truncateTo(offset);
+
+        assertThat(reseedFrom(disk))
+                .filteredOn(loss -> loss.kind() == Loss.Kind.INCOMPLETE_STATE)
+                .flatMap(Loss::inputs)
+                .contains(new InputRange(input, 0, offset, offset + 1));
+    }
+
+    @Test
     void stateThatHasTheLostTailLosesNothing() {
         for (int index = 0; index < 3; index++) {
             appendPayment("lost-" + index, 1);
