@@ -277,9 +277,9 @@ public final class Repin {
             reason = "an input was recreated and will be read from its start. Resume the task, or move its input first";
         } else if (last == null
                 && (log.getControl().getTask(partition).halt() != null
-                        || log.getSource().getOffsets(partition).start() > 0
                         // The new identity record would bypass the workers' checks of a first start and of lost
                         // commits.
+                        || LostCommits.mayHaveLaterResults(log, partition)
                         || formerIds.isEmpty())) {
             reason = "the changelog has lost every commit. Reseed the task from a disk, then resume it";
         } else {

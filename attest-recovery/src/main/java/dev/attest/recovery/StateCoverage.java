@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.stream.IntStream;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.InputRange;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /**

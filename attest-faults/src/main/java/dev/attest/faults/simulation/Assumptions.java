@@ -1,13 +1,12 @@
 package dev.attest.faults.simulation;
 
-import org.apache.kafka.common.TopicPartition;
-import dev.attest.store.CommitPoint;
-import dev.attest.log.PublishedOffset;
-import dev.attest.control.PublishedCommit;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.PublishedCommit;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
+import dev.attest.store.CommitPoint;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the states that docs/guarantees.md excludes. A run ends at the first one, and is counted under its name. */

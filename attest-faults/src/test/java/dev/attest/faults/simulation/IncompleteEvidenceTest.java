@@ -209,6 +209,16 @@ class IncompleteEvidenceTest extends PlanTestBase {
     }
 
     @Test
+    void repinHaltsATaskThatCanHaveLostEveryCommit() {
+        changelog.truncateTo(0);
+        recreateTopic(getImportTopic());
+
+        acceptEveryPlan(Recovery::pinTopics);
+
+        assertThat(environment.readHalts()).containsKey(0);
+    }
+
+    @Test
     void taskRunsAtTheLevelOfItsLastCommit() {
         deleteLevelRecord();
 
