@@ -92,6 +92,16 @@ public interface TransactionWriter extends AutoCloseable {
         return CompletableFuture.completedFuture(0L);
     }
 
+    /** Returns an estimate of how long this writer's markers wait behind others. It can be negative. Thread-safe. */
+    default long getMarkerQueueDelayMs() {
+        return 0;
+    }
+
+    /** Returns the coordinators as of the last commit, or null if they are unknown. Thread-safe. */
+    default @Nullable CoordinatorMap getCoordinatorMap() {
+        return null;
+    }
+
     /** Grows while a commit that needs many requests makes progress. Thread-safe. */
     default long getAcknowledgedBatchCount() {
         return 0;

@@ -19,6 +19,17 @@ public final class CommitCycle implements AutoCloseable {
     /** When Kafka is slow, input that arrives during the wait for it still joins the commit, for at most this time. */
     static final long MAX_WRITER_WAIT_MS = 500;
 
+    /**
+     * Congestion control: more frequent commits can only lengthen the marker queues, in which every result and every fence waits. So
+     * the period is at least this multiple of the delay there ({@code journal/coordinator-balance.md}).
+     */
+    static final int PERIOD_PER_QUEUE_DELAY = 4;
+
+    static final long MAX_PACED_PERIOD_MS = 600;
+
+    /** Above this delay a session has one transaction at a time in the queues, which bounds them at any period. */
+    static final long SATURATED_QUEUE_DELAY_MS = 100;
+
     /** A commit that starts this long after its time, or half an interval if that is less, without its processing, has waited for its producer. */
     private static final long LATE_COMMIT_MS = 15;
 
@@ -115,6 +126,7 @@ public final class CommitCycle implements AutoCloseable {
     /** Notes that the acquisition of a task has begun. */
     public void expectTask(int partition) {
         arrivals.startAcquisition(partition, scheduling.getNowMs());
+        sessions.recordAcquisition();
         Session session = getReadySession();
         if (session != null) {
             session.getProducers().getSpareWriter().expectCommit(partition);
@@ -256,7 +268,7 @@ public final class CommitCycle implements AutoCloseable {
         long writerWaitMs = Math.max(0, nowMs - Math.max(commitAtMs, processingEndMs));
         long cycleProcessingMs = processingMs;
         finishCycle(nowMs);
-        startCycle(nowMs, cycleProcessingMs);
+        startCycle(nowMs, cycleProcessingMs, session.getProducers().computeQueueDelayMs());
         if (!arrivals.getTasks().isEmpty()) {
             tasks.forEach(arrivals.getTasks()::remove);
         }
@@ -283,12 +295,13 @@ public final class CommitCycle implements AutoCloseable {
         lastSealMs = nowMs;
     }
 
-    private void startCycle(long nowMs, long cycleProcessingMs) {
+    private void startCycle(long nowMs, long cycleProcessingMs, long queueDelayMs) {
         boolean isLate =
                 isDeferred && nowMs - commitAtMs - cycleProcessingMs > Math.min(LATE_COMMIT_MS, intervalMs / 2);
         // The commit of a full buffer must not postpone a fetch that is still scheduled.
         isDeferred = nowMs >= fetchAtMs && fetchPolicy.permitsDeferral();
         commitAtMs = isDeferred ? Clock.computeNextTickMs(nowMs, intervalMs) : nowMs + intervalMs;
+        commitAtMs = Math.max(commitAtMs, nowMs + Math.min(MAX_PACED_PERIOD_MS, PERIOD_PER_QUEUE_DELAY * queueDelayMs));
         writerDeadlineMs = commitAtMs + MAX_WRITER_WAIT_MS;
         if (!isDeferred) {
             state = State.SEALING;
@@ -300,8 +313,13 @@ public final class CommitCycle implements AutoCloseable {
     }
 
     private boolean isWriterReady(Session session) {
-        return scheduling.hasReached(commitAtMs)
-                && (session.getProducers().pollNextWriter() || scheduling.hasReached(writerDeadlineMs));
+        if (!scheduling.hasReached(commitAtMs)) {
+            return false;
+        }
+        Producers producers = session.getProducers();
+        return (producers.pollNextWriter()
+                        && (producers.computeQueueDelayMs() <= SATURATED_QUEUE_DELAY_MS || producers.pollAllWriters()))
+                || scheduling.hasReached(writerDeadlineMs);
     }
 
     /** Returns whether no deferred input is left, or the wait for it has timed out. */

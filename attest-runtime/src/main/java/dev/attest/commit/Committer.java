@@ -184,7 +184,7 @@ final class Committer {
             spareAvailableMs = nowMs + lastLatencyMs;
         }
         session.getRotation().recordCommit(attempt.renewalCount());
-        sessions.recordCommit(writer);
+        sessions.recordCommit(session.getId(), writer);
         trace.recordCommit(writer, attempt.writerWaitMs(), attempt.sealMs());
         return true;
     }

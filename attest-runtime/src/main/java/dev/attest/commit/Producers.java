@@ -6,6 +6,7 @@ import dev.attest.runtime.Scheduling;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,17 +59,35 @@ final class Producers {
     /** Returns whether the next writer is ready. One that is not loses its turn to one that is. */
     boolean pollNextWriter() {
         for (int attempt = 0; attempt < preparations.length; attempt++) {
-            CompletableFuture<?> preparation = preparations[turnIndex];
-            if (preparation == null) {
-                preparation = getNextWriter().prepareCommit();
-                preparations[turnIndex] = preparation.isDone() ? preparation : scheduling.watch(preparation);
-            }
-            if (preparation.isDone()) {
+            if (pollWriter(turnIndex)) {
                 return true;
             }
             turnIndex = (turnIndex + 1) % preparations.length;
         }
         return false;
+    }
+
+    /** Returns whether all writers that are used in turn are ready, so that no markers of theirs are queued. */
+    boolean pollAllWriters() {
+        return IntStream.range(0, preparations.length).allMatch(this::pollWriter);
+    }
+
+    private boolean pollWriter(int index) {
+        CompletableFuture<?> preparation = preparations[index];
+        if (preparation == null) {
+            preparation = writers.get(index).join().prepareCommit();
+            preparations[index] = preparation.isDone() ? preparation : scheduling.watch(preparation);
+        }
+        return preparation.isDone();
+    }
+
+    /** Returns the mean of the marker queue delays of the writers that are used in turn. */
+    long computeQueueDelayMs() {
+        long totalMs = 0;
+        for (int index = 0; index < preparations.length; index++) {
+            totalMs += writers.get(index).join().getMarkerQueueDelayMs();
+        }
+        return totalMs / preparations.length;
     }
 
     /** Notes that the next writer has started a transaction. */

@@ -1,19 +1,16 @@
 package dev.attest.commit;
 
 import dev.attest.log.Log;
-import dev.attest.log.SessionIds;
 import dev.attest.log.TransactionWriter;
 import dev.attest.runtime.Backoff;
-import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.Scheduling;
 import java.time.Duration;
 import java.util.UUID;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts one thread's sessions, and rotates their producers when their epochs run low or they are a day old. */
+/** Starts one thread's sessions, and rotates their producers when their epochs run low, they are a day old, or the {@link CoordinatorBalancer} asks for it. */
 public final class SessionManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
 
@@ -22,17 +19,17 @@ public final class SessionManager {
 
     private final Log log;
     private final Scheduling scheduling;
-    private final RandomGenerator random;
+    private final CoordinatorBalancer balancer;
     private final Backoff backoff = new Backoff(50, 1_000);
     private @Nullable Session session;
     private long nextAttemptMs = Long.MIN_VALUE;
     private long creationMs;
     private boolean isRotationRequested;
 
-    public SessionManager(Log log, Scheduling scheduling, RandomGenerator random) {
+    public SessionManager(Log log, Scheduling scheduling, CoordinatorBalancer balancer) {
         this.log = log;
         this.scheduling = scheduling;
-        this.random = random;
+        this.balancer = balancer;
     }
 
     @Nullable
@@ -46,9 +43,14 @@ public final class SessionManager {
         return session != null && session.isReady() ? session : null;
     }
 
+    void recordAcquisition() {
+        balancer.recordAcquisition(scheduling.getNowMs());
+    }
+
     /** Only a session that commits can complete a rotation. */
-    void recordCommit(TransactionWriter writer) {
+    void recordCommit(UUID sessionId, TransactionWriter writer) {
         isRotationRequested |= writer.isNearLastEpoch() || scheduling.getNowMs() - creationMs > MAX_PRODUCER_AGE_MS;
+        isRotationRequested = isRotationRequested || balancer.recordCommit(sessionId, writer, scheduling.getNowMs());
     }
 
     /** Starts a session or advances its rotation. {@code isIdle} says that no transaction is in flight. */
@@ -92,6 +94,6 @@ public final class SessionManager {
 
     private UUID createSessionId() {
         creationMs = scheduling.getNowMs();
-        return SessionIds.createSessionId(RandomIds.createId(random), Producers.FULL_COUNT);
+        return balancer.createSessionId();
     }
 }

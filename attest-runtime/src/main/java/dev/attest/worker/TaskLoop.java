@@ -2,6 +2,7 @@ package dev.attest.worker;
 
 import dev.attest.changelog.CommitMemory;
 import dev.attest.commit.CommitCycle;
+import dev.attest.commit.CoordinatorBalancer;
 import dev.attest.commit.Session;
 import dev.attest.commit.SessionManager;
 import dev.attest.log.LogReader;
@@ -16,10 +17,12 @@ import dev.attest.task.WarmUp;
 import dev.attest.task.WorkerContext;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
@@ -63,7 +66,11 @@ final class TaskLoop extends Loop {
         warmUp = new WarmUp(context);
         inputReader = context.log().openReader(LogReader.Purpose.INPUT);
         changelogReader = context.log().openReader(LogReader.Purpose.CHANGELOG);
-        SessionManager sessions = new SessionManager(context.log(), this, random);
+        SessionManager sessions = new SessionManager(
+                context.log(),
+                this,
+                new CoordinatorBalancer(
+                        this::findLeaderIdsBySession, context.program().getTopics()::getTransactionalId, random));
         ownerMemory = CommitMemory.createForOwners(context.directory()::isMemtableMemoryExhausted);
         standbyMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
         cycle = new CommitCycle(
@@ -115,6 +122,20 @@ final class TaskLoop extends Loop {
             changelogReader.close();
             getTermination().complete(null);
         }
+    }
+
+    /** Returns the preferred leaders of the changelog partitions that each session has claimed. */
+    private Map<UUID, Set<Integer>> findLeaderIdsBySession() {
+        List<List<Integer>> replicas = context.monitor().getChangelog().replicas();
+        Map<UUID, Set<Integer>> leaderIds = new HashMap<>();
+        for (int partition = 0; partition < replicas.size(); partition++) {
+            for (var claim : context.ownership().control().getTask(partition).claims()) {
+                leaderIds
+                        .computeIfAbsent(claim.value().sessionId(), unused -> new HashSet<>())
+                        .add(replicas.get(partition).get(0));
+            }
+        }
+        return leaderIds;
     }
 
     private void stepTasks() {

@@ -29,6 +29,39 @@ class CommitCycleTest {
     }
 
     @Test
+    void markerQueuesLengthenThePeriodEvenlyUpToItsLimit() {
+        runUntilDeferred();
+        thread.writers.get(0).estimatedQueueDelayMs = 120;
+        thread.writers.get(1).estimatedQueueDelayMs = 40;
+        thread.runUntilSeal();
+        assertThat(thread.runSteps(5_000)).isNotEmpty().allSatisfy(seal -> {
+            assertThat(seal.periodMs() - 80 * CommitCycle.PERIOD_PER_QUEUE_DELAY)
+                    .isBetween(0L, 5L);
+            assertThat(seal).isEqualTo(new Seal(seal.periodMs(), 1, 1, false));
+        });
+        thread.writers.get(0).estimatedQueueDelayMs = 5_000;
+        thread.runUntilSeal();
+        assertThat(thread.runUntilSeal().periodMs() - CommitCycle.MAX_PACED_PERIOD_MS)
+                .isBetween(0L, 5L);
+        cycle.requestCommit();
+        assertThat(thread.runUntilSeal().periodMs()).isLessThan(INTERVAL_MS);
+    }
+
+    @Test
+    void saturatedQueuesGetOneTransactionOfTheSessionAtATime() {
+        runUntilDeferred();
+        for (FakeWriter writer : thread.writers) {
+            writer.markerQueueMs = 900;
+            writer.estimatedQueueDelayMs = 2 * CommitCycle.SATURATED_QUEUE_DELAY_MS;
+        }
+        thread.runSteps(3_000);
+        assertThat(thread.runSteps(5_000)).isNotEmpty().allSatisfy(seal -> {
+            assertThat(seal.periodMs()).isBetween(900L, 920L);
+            assertThat(seal.inputAgeMs()).isEqualTo(1);
+        });
+    }
+
+    @Test
     void commitsReturnToTheirIntervalWhenTheBrokersRecover() {
         thread.replicationMs = 60;
         thread.runSteps(10_000);

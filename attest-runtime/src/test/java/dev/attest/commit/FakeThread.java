@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.log.CoordinatorMap;
 import dev.attest.log.Log;
 import dev.attest.log.SessionIds;
 import dev.attest.runtime.Clock;
@@ -9,8 +10,10 @@ import dev.attest.store.FeatureLevel;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +27,10 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
 
     final List<FakeWriter> writers = new ArrayList<>();
     final Map<CommitPhase, Long> phasesMs = new EnumMap<>(CommitPhase.class);
+    final Map<UUID, Set<Integer>> leaderIdsBySession = new HashMap<>();
     final CommitCycle cycle;
+    CoordinatorMap coordinators;
+    long produceMs;
     FakeWriter lastWriter;
     long replicationMs = 2;
     long fetchLatencyMs = 2;
@@ -45,7 +51,10 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
                         .map(id -> CompletableFuture.completedFuture(addWriter()))
                         .toList());
         cycle = new CommitCycle(
-                new SessionManager(log, this, new SplittableRandom(1)),
+                new SessionManager(
+                        log,
+                        this,
+                        new CoordinatorBalancer(() -> leaderIdsBySession, UUID::toString, new SplittableRandom(1))),
                 this,
                 new WorkerSettings(
                         "app", "", "", 1, 0, INTERVAL_MS, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),

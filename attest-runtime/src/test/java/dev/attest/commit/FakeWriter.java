@@ -1,5 +1,6 @@
 package dev.attest.commit;
 
+import dev.attest.log.CoordinatorMap;
 import dev.attest.log.GapCheck;
 import dev.attest.log.TaskOutputs;
 import dev.attest.log.TransactionId;
@@ -16,6 +17,7 @@ final class FakeWriter implements TransactionWriter {
     CompletableFuture<long[]> commit = CompletableFuture.completedFuture(null);
     long acknowledgedBatchCount;
     long markerQueueMs;
+    long estimatedQueueDelayMs;
     boolean isNearLastEpoch;
     boolean isThrottled;
     boolean isClosed;
@@ -64,6 +66,21 @@ final class FakeWriter implements TransactionWriter {
     @Override
     public boolean isNearLastEpoch() {
         return isNearLastEpoch;
+    }
+
+    @Override
+    public long getMarkerQueueDelayMs() {
+        return estimatedQueueDelayMs;
+    }
+
+    @Override
+    public CoordinatorMap getCoordinatorMap() {
+        return thread.coordinators;
+    }
+
+    @Override
+    public Timings getLastTimings() {
+        return new Timings(0, 0, 0, thread.produceMs, 0);
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.attest.faults.chaos.ProxiedCluster;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.proxy.ProxyRule;
+import dev.attest.log.CoordinatorMap;
 import dev.attest.log.Log;
 import dev.attest.log.LogReader;
 import dev.attest.log.TransactionWriter;
@@ -93,6 +94,15 @@ class SlowBrokerIT {
 
         assertThat(log.getTraffic().get("request").receivedBytes() - startBytes)
                 .isBetween(1L, (long) partitionCount * minBytesPerPartition);
+    }
+
+    @Test
+    void writerKnowsThePreferredCoordinators() {
+        TransactionWriter writer = fixture.waitFor(fixture.openLog().openWriter(UUID.randomUUID()));
+        CoordinatorMap coordinators = writer.getCoordinatorMap();
+        List<Integer> preferredLeaders = getResult(brokers.cluster().getAdmin().describeTopics(List.of("__transaction_state")).allTopicNames())
+                .get("__transaction_state").partitions().stream().map(info -> info.replicas().get(0).id()).toList();
+        assertThat(coordinators.brokerIds()).isEqualTo(preferredLeaders);
     }
 
     @Test

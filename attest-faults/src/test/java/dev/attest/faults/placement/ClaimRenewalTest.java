@@ -6,6 +6,7 @@ import dev.attest.commit.CommitCycle;
 import dev.attest.commit.CommitListener;
 import dev.attest.commit.CommitPhase;
 import dev.attest.commit.Participant;
+import dev.attest.commit.CoordinatorBalancer;
 import dev.attest.commit.Session;
 import dev.attest.commit.SessionManager;
 import dev.attest.control.ControlReader;
@@ -25,6 +26,7 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -145,7 +147,7 @@ class ClaimRenewalTest {
     private final class Owner extends Loop implements Participant {
         final ControlReader control = new ControlReader(log, CONTROL, this);
         final CommitCycle cycle = new CommitCycle(
-                new SessionManager(log, this, scheduler.getRandom()),
+                new SessionManager(log, this, new CoordinatorBalancer(Map::of, UUID::toString, scheduler.getRandom())),
                 log.openReader(LogReader.Purpose.INPUT),
                 new WorkerSettings(
                         "app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),

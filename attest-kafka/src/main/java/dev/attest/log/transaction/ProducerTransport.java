@@ -1,6 +1,7 @@
 package dev.attest.log.transaction;
 
 import dev.attest.log.BatchPage;
+import dev.attest.log.CoordinatorMap;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.RecordSpan;
 import dev.attest.log.TransactionId;
@@ -51,6 +52,11 @@ public interface ProducerTransport {
     CompletableFuture<ProduceResult> sendBatches(int brokerId, Map<TopicPartition, EncodedBatch> batches);
 
     CompletableFuture<CoordinatorConnection> findCoordinator();
+
+    /** Returns the coordinators as of the last {@link CoordinatorConnection#readLeaderEpoch}, or null. Thread-safe. */
+    default @Nullable CoordinatorMap getCoordinatorMap() {
+        return null;
+    }
 
     /** Like {@link dev.attest.log.Log#readBatches}, which skips deleted offsets. */
     CompletableFuture<BatchPage> readBatches(TopicPartition partition, long offset);

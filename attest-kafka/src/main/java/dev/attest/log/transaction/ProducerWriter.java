@@ -1,5 +1,6 @@
 package dev.attest.log.transaction;
 
+import dev.attest.log.CoordinatorMap;
 import dev.attest.log.Futures;
 import dev.attest.log.GapCheck;
 import dev.attest.log.TaskOutputs;
@@ -40,6 +41,7 @@ public class ProducerWriter implements TransactionWriter {
     private final int turnCount;
     private final List<String> topics;
     private final MarkerWait markerWait;
+    private final MarkerQueueEstimator markerQueue = new MarkerQueueEstimator();
     private final BlockingQueue<Integer> expectedPartitions = new LinkedBlockingQueue<>();
     private volatile CompletableFuture<Boolean> readiness = CompletableFuture.completedFuture(true);
     private volatile boolean isCommitRequested;
@@ -50,7 +52,6 @@ public class ProducerWriter implements TransactionWriter {
     private volatile @Nullable TransactionalProducer producer;
 
     // Only the loop's thread uses the remaining fields.
-    private final MarkerPacer pacer = new MarkerPacer();
     /** The results of the running call and of the later ones. */
     private final ArrayDeque<CompletableFuture<?>> calls = new ArrayDeque<>();
 
@@ -168,6 +169,16 @@ public class ProducerWriter implements TransactionWriter {
     }
 
     @Override
+    public long getMarkerQueueDelayMs() {
+        return markerQueue.getQueueDelayMs();
+    }
+
+    @Override
+    public @Nullable CoordinatorMap getCoordinatorMap() {
+        return transport.getCoordinatorMap();
+    }
+
+    @Override
     public long getAcknowledgedBatchCount() {
         return getProducer().getAcknowledgedBatchCount();
     }
@@ -226,7 +237,9 @@ public class ProducerWriter implements TransactionWriter {
                 && 20L * turnCount * getProducer().getReplicationNanos() > TimeUnit.MILLISECONDS.toNanos(idleMs)
                 && 4 * newPartitions.size() < previousOffsets.size()) {
             readiness = new CompletableFuture<>();
-            startTimer(pacer.computeBeginDelayMs(offsets.timings(), idleMs), () -> beginEarly(offsets.timings()));
+            startTimer(markerQueue.computeBeginDelayMs(offsets.timings(), idleMs), () -> beginEarly(offsets.timings()));
+        } else {
+            markerQueue.recordUnobservedCommit();
         }
     }
 
@@ -238,9 +251,8 @@ public class ProducerWriter implements TransactionWriter {
                         scheduleEmptyCommit();
                     }
                     idleSinceNanos = loop.getNowNanos();
-                    long pauseMs = pacer.computePauseMs(
-                            commit, TimeUnit.NANOSECONDS.toMillis(idleSinceNanos - previousEndNanos));
-                    loop.startTimer(pauseMs).thenAccept(readiness::complete);
+                    markerQueue.recordBegin(commit, TimeUnit.NANOSECONDS.toMillis(idleSinceNanos - previousEndNanos));
+                    readiness.complete(true);
                 });
     }
 

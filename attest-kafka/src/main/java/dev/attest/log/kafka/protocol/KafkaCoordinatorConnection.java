@@ -6,6 +6,7 @@ import dev.attest.log.transaction.CoordinatorConnection;
 import dev.attest.log.transaction.ProducerThrottle;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -30,13 +31,16 @@ final class KafkaCoordinatorConnection implements CoordinatorConnection {
     private final ProducerThrottle throttle;
     private final String transactionalId;
     private final int transactionTimeoutMs;
+    private final Consumer<AbstractResponse> onEpochResponse;
 
     KafkaCoordinatorConnection(
             BrokerConnections connections,
             ProducerConnections requests,
             Node broker,
             ProducerThrottle throttle,
-            ProducerConfig config) {
+            ProducerConfig config,
+            Consumer<AbstractResponse> onEpochResponse) {
+        this.onEpochResponse = onEpochResponse;
         this.connections = connections;
         this.requests = requests;
         this.broker = broker;
@@ -94,8 +98,12 @@ final class KafkaCoordinatorConnection implements CoordinatorConnection {
     @Override
     public CompletableFuture<Integer> readLeaderEpoch() {
         return requests.call(this::selectConnection, ReplicationProbe.createEpochRequest())
-                .thenApply(response -> ReplicationProbe.readEpoch(response, transactionalId)
-                        .orElseThrow(DurableState::createAclError));
+                .thenApply(response -> {
+                    int epoch = ReplicationProbe.readEpoch(response, transactionalId)
+                            .orElseThrow(DurableState::createAclError);
+                    onEpochResponse.accept(response);
+                    return epoch;
+                });
     }
 
     /** A byte quota does not apply to the coordinator's requests, but it mutes the connection that carries the batches. */

@@ -2,6 +2,7 @@ package dev.attest.log.kafka.protocol;
 
 import dev.attest.log.BatchPage;
 import dev.attest.log.BatchSource;
+import dev.attest.log.CoordinatorMap;
 import dev.attest.log.PublishedOffset;
 import dev.attest.log.RecordSpan;
 import dev.attest.log.TransactionId;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
@@ -72,6 +74,7 @@ public final class KafkaProducerTransport implements ProducerTransport {
     private final Map<Integer, Node> leaders = new HashMap<>();
 
     private @Nullable Client client;
+    private volatile @Nullable AbstractResponse lastEpochResponse;
 
     public KafkaProducerTransport(
             ProducerLoop loop, Supplier<Map<String, Object>> settings, ProducerThrottle throttle, Context context) {
@@ -214,7 +217,14 @@ public final class KafkaProducerTransport implements ProducerTransport {
                         requests,
                         CoordinatorRoute.readCoordinator(response),
                         throttle,
-                        getClient().config()));
+                        getClient().config(),
+                        epochResponse -> lastEpochResponse = epochResponse));
+    }
+
+    @Override
+    public @Nullable CoordinatorMap getCoordinatorMap() {
+        AbstractResponse response = lastEpochResponse;
+        return response == null ? null : ReplicationProbe.readCoordinatorMap(response);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.attest.log.kafka.protocol;
 
+import dev.attest.log.CoordinatorMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
@@ -10,7 +12,6 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.utils.Utils;
 
 /** Requests about the log partition of a transactional ID: a write that leaves that ID unchanged, and its leader epoch. */
 final class ReplicationProbe {
@@ -35,11 +36,21 @@ final class ReplicationProbe {
             return OptionalInt.empty();
         }
         error.maybeThrow();
-        int index = Utils.abs(transactionalId.hashCode()) % topic.partitions().size();
+        int index = CoordinatorMap.selectPartition(
+                transactionalId, topic.partitions().size());
         return topic.partitions().stream()
                 .filter(partition -> partition.partitionIndex() == index)
                 .mapToInt(partition -> partition.leaderEpoch())
                 .findFirst();
+    }
+
+    /** {@link #readEpoch} has found an epoch in {@code response}. */
+    static CoordinatorMap readCoordinatorMap(AbstractResponse response) {
+        var topic = ((MetadataResponse) response).data().topics().find(Topic.TRANSACTION_STATE_TOPIC_NAME);
+        return new CoordinatorMap(topic.partitions().stream()
+                .sorted(Comparator.comparingInt(partition -> partition.partitionIndex()))
+                .map(partition -> partition.replicaNodes().stream().findFirst().orElse(partition.leaderId()))
+                .toList());
     }
 
     /** The coordinator waits for the replication for at most {@code transactionTimeoutMs}. */
