@@ -92,7 +92,8 @@ final class BrokerCost {
             List<@Nullable Group> returnedGroups = new ArrayList<>(partner.countsByGroup.keySet());
             returnedGroups.remove(given);
             if (!hasOutliers) {
-                returnedGroups.retainAll(node.countsByGroup.keySet());
+                // Exchanging the only task of one broker for that of another leaves the partner with a broker less.
+                returnedGroups.removeIf(group -> node.countTasks(group) == 0 && partner.countTasks(group) > 1);
             } else if (partner.worker.threadCount() == node.worker.threadCount()) {
                 // Between workers of unequal size, a move without a counterpart can undo a move for load.
                 returnedGroups.add(null);

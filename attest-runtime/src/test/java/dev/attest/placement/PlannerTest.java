@@ -589,6 +589,22 @@ class PlannerTest {
     }
 
     @Test
+    void workersReturnToOneLeaderAfterMovesForLoad() {
+        ModelCluster cluster = startCluster(2048, 160, 12, 1);
+        for (double spread : new double[] {1, 0.5, 0.2}) {
+            Arrays.setAll(cluster.weights, partition -> 1 + spread * (cluster.random.nextDouble() - 0.5));
+            for (int rank = 1; rank <= 100; rank++) {
+                cluster.weights[rank * 7919 % 2048] += 14 / Math.pow(rank, 0.8);
+            }
+            cluster.converge();
+        }
+
+        assertThat(cluster.listAvailable().stream().mapToLong(cluster::countLeaders).average().orElseThrow())
+                .as("leaders per worker; swaps within pairs of leaders give 1.19")
+                .isLessThan(1.17);
+    }
+
+    @Test
     void spreadsTasksOverThousandWorkersThatJoinGradually() {
         ModelCluster cluster = startCluster(2048, 100, 12, 1);
 
