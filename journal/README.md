@@ -82,6 +82,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Writing transactions](transaction-writer.md)
 - [Fetching without `KafkaConsumer`](fetcher.md)
 - [Queues of transaction markers](marker-queues.md)
+- [Even marker queues, and one period for the session](coordinator-balance.md)
+- [Requests that slow brokers caused](requests-under-overload.md)
 - [Settings and structure of the Kafka clients](kafka-clients.md)
 - [CPU time at 2,500 events/s](steady-cpu.md)
 

@@ -32,7 +32,36 @@ Ten one-core workers processed 400,000 events/s in 128 partitions, with six brok
 
 The brokers warm up during the series, which can explain the gain too.
 
-**The p99 is unchanged from 0.3.0, and most of it is not processing.** In `CommitTrace`, a commit's processing has a p90 of 20 to 26 ms. Its produce phase has a median of 11 ms and a p90 of 120 to 200 ms, while a plain append takes 4 ms. The cause is unknown. Socket buffers, the brokers' garbage collection, and replication behind the load's bursts remain to be tested.
+**The p99 is unchanged from 0.3.0, and most of it is not processing.** In `CommitTrace`, a commit's processing has a p90 of 20 to 26 ms. Its produce phase has a median of 11 ms and a p90 of 120 to 200 ms, while a plain append takes 4 ms. The next section has the cause.
+
+## Stalls of 200 ms in the produce phase
+
+One worker at 40,000 events/s and three brokers reproduced it. The longest produce phase of nearly every 10 s was 200 ms above the median, which is TCP's
+least retransmission timeout, and the brokers' sockets counted retransmissions. Kafka fixes their buffers at 64 to 100 KB, and a packet on loopback has 64 KB.
+
+| Setting, one run each | Longest produce phase in each of the last four 10 s, ms |
+| --- | --- |
+| Kafka's defaults | 216, 213, 230, 239 |
+| The brokers' `socket.receive.buffer.bytes=-1` | 215, 226, 217, 220 |
+| **Also `socket.send.buffer.bytes=-1` and `replica.socket.receive.buffer.bytes=-1`** | **73, 57, 44, 55** |
+| The worker's send buffer at 32 KiB | 212, 251, 505, 144, with a median of 103 instead of 12 |
+
+So the stall is in the replication, where no client can avoid it. The local cluster sets all three, and the manual recommends them. On 160 machines they left R unchanged.
+
+**Wrong guess:** the brokers' backoff after `CONCURRENT_TRANSACTIONS`. The worker has added the partitions before it produces, so the leader's request is answered without a write.
+
+## The interval of 5 ms, checked
+
+One worker, one broker, 13 partitions and 2,500 events/s without linger, on five cores of a busy machine. The builds alternated, each for 25 s after 50 s of load,
+and all results were right. The figures are medians of each second's percentiles.
+
+| | p50, ms | p99, ms | The worker's cores |
+| --- | --- | --- | --- |
+| 0.3.0 | 23, 25, 25 | 45, 50, 49 | 0.23, 0.27, 0.28 |
+| 0.4.0 | 11, 14, 15 | 28, 36, 35 | 0.52, 0.46, 0.51 |
+
+The targets of 15 and 40 ms are met, for twice the CPU time: there are twice as many commits. The period is 8 to 11 ms, because a fetch, an addition of
+partitions, a produce and a commit request follow each other.
 
 ## Fixed cost
 

@@ -42,6 +42,7 @@ the real one (649 against 775 to 1,100 ms). Its p50 and p99, in ms:
 `MarkerPacer` pauses for three times the smoothed delay. It needs no agreement between workers, and also reacts to other
 applications. An even spread gains most at 160 workers, but every move of a task would change it, and each new ID needs new
 claims. Replacing IDs never settles when all pairs are full. Writing the markers ourselves needs a cluster-wide ACL.
+[A later design](coordinator-balance.md) replaced the pauses, and spreads the IDs.
 
 ## Measured
 

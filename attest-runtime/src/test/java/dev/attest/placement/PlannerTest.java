@@ -599,7 +599,10 @@ class PlannerTest {
             cluster.converge();
         }
 
-        assertThat(cluster.listAvailable().stream().mapToLong(cluster::countLeaders).average().orElseThrow())
+        assertThat(cluster.listAvailable().stream()
+                        .mapToLong(cluster::countLeaders)
+                        .average()
+                        .orElseThrow())
                 .as("leaders per worker; swaps within pairs of leaders give 1.19")
                 .isLessThan(1.17);
     }

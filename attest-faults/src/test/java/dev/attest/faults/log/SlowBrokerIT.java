@@ -100,8 +100,15 @@ class SlowBrokerIT {
     void writerKnowsThePreferredCoordinators() {
         TransactionWriter writer = fixture.waitFor(fixture.openLog().openWriter(UUID.randomUUID()));
         CoordinatorMap coordinators = writer.getCoordinatorMap();
-        List<Integer> preferredLeaders = getResult(brokers.cluster().getAdmin().describeTopics(List.of("__transaction_state")).allTopicNames())
-                .get("__transaction_state").partitions().stream().map(info -> info.replicas().get(0).id()).toList();
+        List<Integer> preferredLeaders = getResult(brokers.cluster()
+                        .getAdmin()
+                        .describeTopics(List.of("__transaction_state"))
+                        .allTopicNames())
+                .get("__transaction_state")
+                .partitions()
+                .stream()
+                .map(info -> info.replicas().get(0).id())
+                .toList();
         assertThat(coordinators.brokerIds()).isEqualTo(preferredLeaders);
     }
 
