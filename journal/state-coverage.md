@@ -28,6 +28,7 @@ For payments, the output excludes a lost tail: every result after the state must
 | Before its first checkpoint, a task skipped the search of a shared output if the control topic had had no election. A recreated one has had none | The control topic also counts as incomplete if it lists no producer of a task that has a commit |
 | A standby was ahead of an idle changelog. Only a barrier could show that, so it stayed in `RESTORING` | After 10 s it appends a probe record. A fetched end would not do, since a deposed leader reports a stale one |
 | A search for lost results reached the deleted start of the changelog, and reported a suspected loss as proven | Only audited results that are absent prove a loss there |
+| A coordinator forgot a session whose repair was open. That has only an output index in the changelog, so nothing identified it, and every acquisition waited for its barrier | An output index identifies a session, as a commit record does |
 | Suspected lost commits kept a tear from being repaired, and the audit then reported its aborted records as lost results | The finding that prevents the repair is the halt's cause |
 
 These were the simulation's:

@@ -451,7 +451,8 @@ public final class DamagedLog implements AutoCloseable {
 
     /** Returns the transaction of a session that holds the last stable offset of {@code partition}, if no coordinator will end it. */
     Optional<HangingTransaction> findHangingTransaction(TopicPartition partition, List<Long> producerIds) {
-        return runAudit(reader -> HangingTransaction.findAtStableOffset(reader, partition, producerIds));
+        return runAudit(reader -> HangingTransaction.findAtStableOffset(
+                reader, partition, partition.topic().equals(topics.getChangelog()), producerIds));
     }
 
     /** Like {@link #findHangingTransaction}, for any producer that Kafka has forgotten. Nothing shows whose it is. */

@@ -75,15 +75,23 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
         // The move of a former position prints its own loss.
         if (lacksEvidence
                 && (position == null || !FormerPositions.isFormer(position))
-                && InputProbe.hasElectionFrom(log, imports.partition(), offset)) {
-            log.addImpliedLoss(
-                    new Loss(
-                            Loss.Kind.MISSING_IMPORTS,
-                            task,
-                            List.of(),
-                            imports.partition() + " has had an election after offset " + offset
-                                    + ". If it has lost imports there, the state lacks them. Import the rows since then again"));
+                && InputProbe.hasElectionFrom(log, imports.partition(), findSharedEnd(imports.partition()))) {
+            log.addImpliedLoss(new Loss(
+                    Loss.Kind.MISSING_IMPORTS,
+                    task,
+                    List.of(),
+                    imports.partition() + " has had an election. If it has lost imports there from offset " + offset
+                            + " on, the state lacks them. Import the rows since then again"));
         }
+    }
+
+    /** Returns the offset up to which the state has read the present history of {@code input}. */
+    private long findSharedEnd(TopicPartition input) {
+        InputPosition position = progress.positions().get(log.getName(input));
+        long offset = FormerPositions.getOffset(progress, log.getName(input));
+        InputPosition unread =
+                position == null || offset == 0 ? null : InputProbe.findFirstUnread(log, input, position);
+        return unread == null ? offset : Math.min(offset, unread.offset());
     }
 
     private boolean isHeld(String name) {
@@ -96,10 +104,7 @@ record StateCoverage(DamagedLog log, int task, InputProgress progress, ResultPol
         if (position == null ? isHeld(results.getName()) : FormerPositions.isFormer(position)) {
             return;
         }
-        long offset = FormerPositions.getOffset(progress, results.getName());
-        InputPosition unread =
-                position == null || offset == 0 ? null : InputProbe.findFirstUnread(log, results.input(), position);
-        long startOffset = unread == null ? offset : Math.min(offset, unread.offset());
+        long startOffset = findSharedEnd(results.input());
         int index = results.countResultsFrom(startOffset);
         List<RecordSummary> earlier = new ArrayList<>();
         RecordSummary result = results.results().findRecord(index);

@@ -102,7 +102,8 @@ public final class ChainMonitor implements AutoCloseable {
     /** Never completes normally. No reader passes a transaction whose marker the election has lost. */
     private CompletableFuture<Void> waitForLostMarker() {
         return reader.repeatWhile(() -> reader.waitUntilMs(computeNextTickMs())
-                .thenCompose(done -> HangingTransaction.findAtStableOffset(reader, changelog.partition(), List.of()))
+                .thenCompose(done -> HangingTransaction.findAtStableOffset(
+                        reader, changelog.partition(), /* isChangelog= */ true, List.of()))
                 .thenApply(hanging -> {
                     if (hanging.isPresent()) {
                         throw hanging.get().createException(changelog.partition());

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.HaltCause;
 import dev.attest.log.BatchHeader;
+import dev.attest.log.OutputIndex;
 import dev.attest.log.TransactionId;
 import dev.attest.store.FormatVersion;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.apache.kafka.common.TopicPartition;
 public record HangingTransaction(TopicPartition partition, long startOffset, TransactionId id) {
     /** Looks for one that holds the last stable offset of {@code partition}. {@code producerIds} are known to be sessions'. */
     public static CompletableFuture<Optional<HangingTransaction>> findAtStableOffset(
-            EvidenceReader reader, TopicPartition partition, List<Long> producerIds) {
+            EvidenceReader reader, TopicPartition partition, boolean isChangelog, List<Long> producerIds) {
         return reader.sendRequest(
                         "look for a lost marker in " + partition, log -> log.findOldestOpenProducer(partition))
                 .thenApply(
@@ -25,7 +26,7 @@ public record HangingTransaction(TopicPartition partition, long startOffset, Tra
                 .thenCompose(suspect -> suspect.isEmpty()
                         ? completedFuture(suspect)
                         : suspect.get()
-                                .isWrittenBySession(reader, producerIds)
+                                .isWrittenBySession(reader, isChangelog, producerIds)
                                 .thenCompose(isSession -> isSession
                                         ? new BatchIndex(reader, partition)
                                                 .hasLostMarker(suspect.get().id, suspect.get().startOffset)
@@ -34,7 +35,8 @@ public record HangingTransaction(TopicPartition partition, long startOffset, Tra
     }
 
     /** Also gives false if the partition does not confirm the leader's report. */
-    private CompletableFuture<Boolean> isWrittenBySession(EvidenceReader reader, List<Long> producerIds) {
+    private CompletableFuture<Boolean> isWrittenBySession(
+            EvidenceReader reader, boolean isChangelog, List<Long> producerIds) {
         return reader.sendRequest(
                         "read " + partition + " at offset " + startOffset,
                         log -> log.readBatches(partition, startOffset, 1))
@@ -48,11 +50,19 @@ public record HangingTransaction(TopicPartition partition, long startOffset, Tra
                     } else if (first == null || first.isMarker() || first.producerId() != id.producerId()) {
                         return completedFuture(false);
                     }
-                    // Only sessions write commit records, also those that Kafka and the control topic have forgotten.
-                    return page.decodeRecords(first).stream().anyMatch(HangingTransaction::isCommitPart)
+                    // Only sessions write commit records and output indexes, also those that Kafka and the control
+                    // topic have forgotten.
+                    return isChangelog
+                                    && page.decodeRecords(first).stream()
+                                            .anyMatch(record -> isCommitPart(record) || isOutputIndex(record))
                             ? completedFuture(true)
                             : reader.isSessionProducer(id.producerId(), producerIds);
                 });
+    }
+
+    /** The repair of a tear can have nothing else in the changelog. */
+    private boolean isOutputIndex(ConsumerRecord<byte[], byte[]> record) {
+        return OutputIndex.decodeRecord(partition, record.key(), record.value()) != null;
     }
 
     private static boolean isCommitPart(ConsumerRecord<byte[], byte[]> record) {

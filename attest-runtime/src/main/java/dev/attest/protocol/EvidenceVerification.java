@@ -140,7 +140,8 @@ public final class EvidenceVerification {
     /** Returns whether one search for a {@link HangingTransaction} before the barrier has ended. Throws if it finds one. */
     boolean pollChangelogMarker() {
         if (markerCheck == null) {
-            markerCheck = HangingTransaction.findAtStableOffset(reader, changelog.partition(), listProducerIds());
+            markerCheck = HangingTransaction.findAtStableOffset(
+                    reader, changelog.partition(), /* isChangelog= */ true, listProducerIds());
         }
         if (!reader.poll(markerCheck)) {
             return false;

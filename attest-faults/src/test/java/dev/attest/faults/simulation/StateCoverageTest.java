@@ -118,11 +118,16 @@ class StateCoverageTest extends PlanTestBase {
         assertUnboundedLoss(recoverTask());
     }
 
-    @Test
-    void lostImportIsPrintedAfterAResumeHasReplacedItsEvidence() {
-        StateDisk disk = machine.getDisk().copy(1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostImportIsPrintedAfterAResumeHasReplacedItsEvidence(boolean hasDiskALostImport) {
         SimulatedPartition imports = environment.getPartition(getImportTopic(), 0);
         long offset = imports.getOffsets().end();
+        if (hasDiskALostImport) {
+            importTotal(3);
+            runWorker();
+        }
+        StateDisk disk = machine.getDisk().copy(1);
         importTotal(5);
         runWorker();
         imports.truncateTo(offset);

@@ -490,6 +490,25 @@ class TornTransactionTest extends LoadedFleetTestBase {
                 .hasMessageContaining("Task 0, unverified results");
     }
 
+    @Test
+    void openRepairOfAForgottenSessionHaltsTheTask() {
+        startWorkers(1, 0, 1, 10_000);
+        stopWorkerAtConflict(true, partition -> !isChangelog(partition));
+        var transactionLog = environment.cluster().getTransactionLog();
+        long sessionOffset = transactionLog.getEndOffset();
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        fleet.machines().get(0).setEnabled(true);
+        assertThat(scheduler.runUntil(() -> !changelog.listOpenTransactions().isEmpty(), RECOVERY_DURATION_MS))
+                .isTrue();
+        fleet.crashAll(false);
+
+        transactionLog.truncateTo(sessionOffset, id -> true);
+        runFor(60_000);
+
+        assertThat(readLastHaltReason()).contains(changelog.getName() + " has lost the marker");
+    }
+
     private void tearTransaction(boolean isCommitDurable, boolean isChangelogAborted) {
         addConflict(isCommitDurable, partition -> isChangelog(partition) == isChangelogAborted);
     }
