@@ -114,7 +114,7 @@ The same disturbances on a 32-core machine that ran nothing else: four clusters 
 
 ## 5 GB per worker
 
-334 million imported IDs, with the [method and command of the manual](../docs/performance.md#stalls), on a machine that ran nothing else. The two rates of d5b32b44 ran at once on its halves, and then cf5b364 beside Kafka Streams. For lack of disk space, the brokers of d5b32b44 at 25,000 events/s and those of Kafka Streams kept their logs in tmpfs. Workers always used the disk. The time limit shortened the series of cf5b364. No injection failed, and none is left out.
+334 million imported IDs, with the [method and command of the manual](figures-before-0.4.md#stalls), on a machine that ran nothing else. The two rates of d5b32b44 ran at once on its halves, and then cf5b364 beside Kafka Streams. For lack of disk space, the brokers of d5b32b44 at 25,000 events/s and those of Kafka Streams kept their logs in tmpfs. Workers always used the disk. The time limit shortened the series of cf5b364. No injection failed, and none is left out.
 
 | System | Events/s | Fault | Stalls in order, s |
 | --- | --- | --- | --- |
