@@ -38,7 +38,7 @@ final class Assumptions {
     /** By task and by the offset of each of its commits, the ends of all changelogs at that time. */
     private final Map<Integer, NavigableMap<Long, List<Long>>> changelogEnds = new HashMap<>();
 
-    /** By task, those ends at its first lost commit, until it halts or runs. */
+    /** By task, those ends at its first lost commit, until it runs or is recovered. The control topic can lose its halt. */
     private final Map<Integer, List<Long>> endsAtLostCommit = new HashMap<>();
 
     private final Set<Integer> tasksWithUnattributableResults = new HashSet<>();
@@ -111,9 +111,8 @@ final class Assumptions {
                 lost.values().stream().findFirst().ifPresent(first -> endsAtLostCommit.put(task, first));
                 lost.clear();
             });
-        } else if (event instanceof Event.ControlAppended appended
-                && appended.record() instanceof ControlRecord.Halt halt) {
-            endsAtLostCommit.remove(halt.partition());
+        } else if (event instanceof Event.LogRepaired) {
+            endsAtLostCommit.clear();
         } else if (event instanceof Event.Verified verified) {
             int task = verified.copy().partition();
             List<Long> ends = endsAtLostCommit.remove(task);
