@@ -17,7 +17,7 @@
 | Every halted task is unverified after any election | Rejected again. A job with only its own output partitions has a proof |
 | No search of a shared output is conclusive | Built, and narrowed. The exact repair of a lost marker in the payments job then needed an acceptance, which `SharedOutputLossTest` showed |
 | `recover` halts every task for which the predicate holds | Rejected. A rolling restart of the brokers while the workers are stopped would halt a healthy job with a stage. It does so only after the loss of the control topic |
-| Merge the two replay planners, or replace the cases of `PositionPlan` | Not done. Two of the causes here were in `PositionPlan`, and none came from having two planners |
+| Merge the two replay planners, or replace the cases of `PositionPlan` | Not done. Three of the causes here were in `PositionPlan`, and none came from having two planners |
 
 **Cost.** A halted task of a job with a stage or a dead-letter topic needs an acceptance or `--results-match` if its changelog has had an election that no owner has audited. The code grew instead of shrinking.
 
@@ -27,7 +27,7 @@ A generator whose incidents nearly always combine many kinds failed in about 1 o
 
 | Cause | Fix |
 | --- | --- |
-| An accepted second repair wrote a tear's results after the task's later ones, so readers ended with stale ones | It omits each partition that has committed those records again |
+| An accepted second repair wrote a tear's results after the task's later ones, so readers ended with stale ones | It omits each partition that has committed those records again, or that is the task's own and has later results. The audit then reports them as lost |
 | The control topic had deleted its level record. Tasks then committed at level 3 for some seconds, and each such commit ended the audit of the earlier ones | An acquisition and `recover` first restore the level of the last commit |
 | At level 3, the commit of a moved position ended the audit too | Its findings go to the halt first |
 | At level 3, a lost transaction whose search offset was below the log start counted as deleted, so the printed range began too late | Not after another loss was found |
@@ -39,6 +39,11 @@ A generator whose incidents nearly always combine many kinds failed in about 1 o
 | Two disks with equal content replaced each other for ever | Equal content is written once |
 | A copy with lost imports was kept for ever if its task was not halted | It is set aside after an acceptance |
 | An expectation on a held input without a position deferred its cut-over for ever | Such an input gets none. The priority gate already orders its imports |
+| A crash between the note of a move and its commit made the repeated command skip the comparison with the results, and so repeat them | The note names the commit that the move follows, and counts only once that is no longer the last |
+| A repin's identity record hid the election by which a task without a commit searches its results | The repin halts that task |
+| The input lost a tail, and then its replacement. The replacement's results counted as the state's | After a restart of the offsets, the last run of results is compared with the input too |
+| After the loss of the control topic, a hanging transaction in an output that only a disk named blocked the reseed, and no action ended it | The disk's commits name outputs too |
+| After the loss of the control topic, nothing searched a library job's shared outputs until the other tasks had truncated their indexes | The repin halts each task whose changelog has had a later election |
 | `recover apply` repeated a differing replay for ever | It offers the acceptance. Only `resume` repeats the replay, because only the operator knows whether a setting has changed |
 
 ## Mistakes of the simulation
@@ -49,6 +54,8 @@ An independent model tester was asked to check each change.
 - A state that lacks accepted input replays later payments with other totals. The oracle demanded a second acceptance for those.
 - The records of a repair had no writer, so those of an abandoned state counted in the order check.
 - If a stage loses a tear's abort marker together with the repair, the audit writes the commit marker. The model did not know those records.
+- The results of a tear that was never repaired had no writer either.
+- The assumption about the other tasks' truncated changelogs never excluded a run, because the changelog was read before its truncation. It now does, but only if neither a disk nor the group's published commit shows the lost commits, and no damage has deleted changelog records.
 - The operator did not repeat an import when the cut-over's refusal advised that.
 
 ## Wrong guesses

@@ -17,8 +17,9 @@ final class LostRepair {
     private LostRepair() {}
 
     /**
-     * Returns {@code tear} without the outputs of each partition that has committed them again. A second repair would follow
-     * the task's later results there, so that readers would end with stale ones.
+     * Returns {@code tear} without the outputs of each partition that has committed them again, or that is the task's own and
+     * has later results. A repair would follow those, so that readers would end with stale ones. The audit reports the omitted
+     * outputs as lost.
      */
     static Tear removeRepairedOutputs(DamagedLog log, Tear tear) {
         Map<TopicPartition, List<ProducerRecord<byte[], byte[]>>> outputs = new LinkedHashMap<>();
@@ -26,11 +27,20 @@ final class LostRepair {
                 .forEach(record -> outputs.computeIfAbsent(
                                 new TopicPartition(record.topic(), record.partition()), key -> new ArrayList<>())
                         .add(record));
-        tear.markerOffsets()
-                .forEach((partition, offset) -> outputs.computeIfPresent(
-                        partition,
-                        (key, records) -> containsRecords(log, partition, offset, records) ? null : records));
+        tear.endOffsets().forEach((partition, offset) -> {
+            List<ProducerRecord<byte[], byte[]>> records = outputs.get(partition);
+            if (records != null
+                    && (log.getOutputTopics().exclusive().contains(partition.topic())
+                            ? hasCommittedRecord(log, partition, offset)
+                            : containsRecords(log, partition, offset, records))) {
+                outputs.remove(partition);
+            }
+        });
         return tear.withOutputs(PackedRecords.concatenate(List.copyOf(outputs.values())));
+    }
+
+    private static boolean hasCommittedRecord(DamagedLog log, TopicPartition partition, long startOffset) {
+        return SummaryReader.hasRecords(log, partition, startOffset, log.fetchStableOffset(partition));
     }
 
     /** Returns whether {@code partition} has committed {@code records} in their order, from {@code startOffset} on. */

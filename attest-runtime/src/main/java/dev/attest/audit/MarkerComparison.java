@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
@@ -34,7 +33,7 @@ final class MarkerComparison {
     private final List<TopicPartition> committedPartitions = new ArrayList<>();
     private final List<TopicPartition> abortedPartitions = new ArrayList<>();
     private final PackedRecords abortedOutputs = new PackedRecords();
-    private final Map<TopicPartition, Long> abortMarkerOffsets = new LinkedHashMap<>();
+    private final Map<TopicPartition, Long> abortedEndOffsets = new LinkedHashMap<>();
     private final List<ProducerRecord<byte[], byte[]>> abortedParts = new ArrayList<>();
     private final List<String> losses = new ArrayList<>();
 
@@ -109,8 +108,7 @@ final class MarkerComparison {
         if (trace.isCommitted() || trace.batches().isEmpty()) {
             return completedFuture(null);
         }
-        abortMarkerOffsets.put(
-                range.partition(), Objects.requireNonNull(trace.marker()).baseOffset());
+        abortedEndOffsets.put(range.partition(), trace.getRecordEndOffset());
         int expectedSize = abortedOutputs.size() + range.recordCount();
         return output.readRecords(trace, (record, sequence) -> {
                     if (sequence >= range.firstSequence() && sequence - range.firstSequence() < range.recordCount()) {
@@ -246,7 +244,7 @@ final class MarkerComparison {
                 Stream.concat(transaction.listRepairedTransactions().stream(), Stream.of(transaction.id))
                         .toList(),
                 outputs,
-                abortMarkerOffsets,
+                abortedEndOffsets,
                 parts,
                 "the transaction of " + transaction.id + " " + description,
                 omissions,

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param transactions the torn transaction, after any that it was to repair
  * @param outputs the aborted output records that their partitions still hold
- * @param markerOffsets the offset of the abort marker in each partition of {@code outputs}
+ * @param endOffsets the offset after the aborted records in each partition of {@code outputs}
  * @param parts the parts of the commit record, if the changelog has aborted it
  * @param losses the output records that a repair would omit, one description for each partition
  * @param receiptOrigin null unless the repair stores a {@link WriteReceipt}
@@ -28,7 +28,7 @@ public record Tear(
         TopicPartition changelog,
         List<TransactionId> transactions,
         PackedRecords outputs,
-        Map<TopicPartition, Long> markerOffsets,
+        Map<TopicPartition, Long> endOffsets,
         List<ProducerRecord<byte[], byte[]>> parts,
         String description,
         List<String> losses,
@@ -39,11 +39,11 @@ public record Tear(
     }
 
     public Tear withReceiptOrigin(WriteReceipt.Origin origin) {
-        return new Tear(changelog, transactions, outputs, markerOffsets, parts, description, losses, origin);
+        return new Tear(changelog, transactions, outputs, endOffsets, parts, description, losses, origin);
     }
 
     public Tear withOutputs(PackedRecords records) {
-        return new Tear(changelog, transactions, records, markerOffsets, parts, description, losses, receiptOrigin);
+        return new Tear(changelog, transactions, records, endOffsets, parts, description, losses, receiptOrigin);
     }
 
     /** Returns this tear with the losses of {@code other} too, whose transaction its repair also supersedes. */
@@ -52,7 +52,7 @@ public record Tear(
                 changelog,
                 transactions,
                 outputs,
-                markerOffsets,
+                endOffsets,
                 parts,
                 description,
                 Stream.concat(losses.stream(), other.losses.stream()).toList(),

@@ -10,9 +10,11 @@ import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.BatchHeader;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.Recovery;
 import dev.attest.store.CommitChain;
 import dev.attest.store.CommitHeader;
@@ -22,6 +24,7 @@ import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.commit.MetadataCommits;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.testkit.simulation.SimulatedTransactionLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -216,6 +219,38 @@ class IncompleteEvidenceTest extends PlanTestBase {
         acceptEveryPlan(Recovery::pinTopics);
 
         assertThat(environment.readHalts()).containsKey(0);
+    }
+
+    @Test
+    void repairWritesNoResultAfterALaterOne() {
+        long outputOffset = output.getOffsets().end();
+        environment
+                .cluster()
+                .getTransactionLog()
+                .tearTransaction(new SimulatedTransactionLog.Conflict(true, output.getName()::equals));
+        appendPayment("torn", 1);
+        machine.setEnabled(true);
+        assertThat(scheduler.runUntil(
+                        () -> output.listBatchHeaders(outputOffset).stream().anyMatch(BatchHeader::isMarker), 20_000))
+                .isTrue();
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        runFor(1_000);
+        long changelogEnd = changelog.getOffsets().end();
+        long outputEnd = output.getOffsets().end();
+        assertThat(runWorker()).as("results of the first repair").hasSize(1);
+        changelog.truncateTo(changelogEnd);
+        output.truncateTo(outputEnd);
+        var later = environment.cluster().beginTransaction();
+        later.append(new ProducerRecord<>(output.getName().topic(), 0, MERCHANT, new byte[1]));
+        later.commit();
+        publishHaltForLostCommits();
+
+        runAction(log -> CompleteTransaction.commitRemainders(log, PARTITIONS));
+
+        assertThat(output.readCommitted(outputOffset)).hasSize(1);
+        acceptEveryPlan(Recovery::resumeTasks);
+        assertThat(runWorker()).as("results after the rewind").hasSize(1);
     }
 
     @Test
