@@ -601,7 +601,8 @@ class RegionFailoverTest {
                         0,
                         payment.timestamp(),
                         "other".getBytes(UTF_8),
-                        payment.value(),
+                        // The ledger's value can be malformed, and a rejection does not depend on the import.
+                        "{\"payment_id\":\"p\",\"amount_minor\":1,\"currency\":\"EUR\"}".getBytes(UTF_8),
                         payment.headers()));
         run.sendPayments(run.source, 50);
         run.runUntil(run.source::hasAllResults, run.source);
