@@ -66,7 +66,7 @@ With intact disks, the first simulated restore had no standby 30 s after it: a f
 
 Times first ordered the snapshots of two changelogs. A simulated worker whose clock was 60 days behind then made a second restore choose the first changelog. Each manifest now names the changelogs that restores have replaced.
 
-I first let a job with a repartition stage restore too, behind the plan's acceptance. In 4 of 360 simulated runs with damage, the orders job then made calls at other stream times than its specification, which no plan had printed. It is now refused. A restore would need snapshots of all tasks at one logical time, with the stage's records in transit. A check that all stages are drained would serve only idle jobs.
+I first let a job with a repartition stage restore too, behind the plan's acceptance. In 4 of 360 simulated runs with damage, the orders job then made calls at other stream times than its specification, which no plan had printed. It is now refused, and stays so: a restore would need snapshots of all tasks at one logical time, with the stage's records in transit. A check that all stages are drained would serve only idle jobs.
 
 A model tester found that the workers deleted processed imports after the truncation delay, which a restore then could not replay. The import topic is now truncated only behind both snapshots of the catalog. An entry has no input positions, so the owner remembers a commit, and waits until no snapshot precedes it.
 
@@ -100,7 +100,25 @@ An earlier 4.2 times came from 32 hours at twice the rate, which is no whole num
 | None | 0.192, 0.184, 0.199 | 123, 118, 121 ms | 146, 131, 148 ms |
 | Directory | 0.201, 0.226, 0.236 | 120, 123, 124 ms | 130, 159, 158 ms |
 
-That is 5 to 23% more CPU time, or at most 1.7 s for a round of snapshots. With the uploads above, hourly snapshots would add about 1%. That figure is calculated, as is the changelog's 56th. The full rate was not run.
+That is 5 to 23% more CPU time, or at most 1.7 s for a round of snapshots. With the uploads above, hourly snapshots would add about 1%. That figure is calculated.
+
+### The full rate
+
+400,000 events/s in 128 partitions, with ten one-core workers, their standbys and six brokers on one 32-core machine, and an empty state at the start. Runs alternated without and with a directory store, and each measured 30 s after a warm-up of 45 s. Snapshots were taken every 30 s, 120 times as often as by default: about 740 snapshots and 1.8 GB in each run. All 30.5 million results of each run were right.
+
+| Pair | Seconds that the CPUs waited for the host | Cores of the workers | Median of each second's p99 |
+| --- | --- | --- | --- |
+| 1 | 1,456; 987 | 6.5; 6.1 | 22,399; 795 ms |
+| 2 | 441; 335 | 4.1; 4.6 | 615; 571 ms |
+| 3 | 356; 47 | 4.0; 4.2 | 631; 506 ms |
+
+The first pair shows only a busy host. The others have 12% and 5% more CPU time, so the target of 10% is **not shown** at this interval. The run with snapshots had the quieter host each time, so these can understate the cost, and its lower p99 is no gain. A median of seconds would also hide a short peak. The default interval has a 120th of the cost for each snapshot, but uploads more for each event once merges rewrite a large state. The first snapshots of 5.5 GB took 42.9 s of CPU time (one run), or 7.8 s for each GB. At 3.8 times the 32 GB of new state of an hour, that gives 0.26 cores for the whole job, or about 6% of 4.1. This is calculated: no run had hourly snapshots of a large state at the full rate.
+
+### The changelog
+
+`measure-snapshots changelog --interval-s 60` runs one worker's share: 13 tasks at 2,500 events/s, with a standby, and a truncation delay that equals the interval, as by default. In three runs, with every result right, the changelog kept 2.55, 2.54 and 2.55 intervals on average, at most 2.63, and grew by 40.1, 40.3 and 40.2 B for each event.
+
+At the default hour and 400,000 events/s, three replicas then retain 0.44 TB. Kafka deletes only whole segments, which adds half of 64 MiB to each replica of the 2,048 partitions, or 0.21 TB. The sum is a 24th of 15.6 TB, so the target of a twentieth is met by extrapolation. Just before all partitions delete a segment, it would be an 18th. A smaller `topic.segment.bytes` lowers that.
 
 ## S3
 
