@@ -29,6 +29,7 @@ For payments, the output excludes a lost tail: every result after the state must
 | A standby was ahead of an idle changelog. Only a barrier could show that, so it stayed in `RESTORING` | After 10 s it appends a probe record. A fetched end would not do, since a deposed leader reports a stale one |
 | A search for lost results reached the deleted start of the changelog, and reported a suspected loss as proven | Only audited results that are absent prove a loss there |
 | A coordinator forgot a session whose repair was open. That has only an output index in the changelog, so nothing identified it, and every acquisition waited for its barrier | An output index identifies a session, as a commit record does |
+| Aborted results of lost commits were searched for only if the input had kept its topic ID | For a former topic, the offsets between two results around an abort or an election are a loss, although they can be markers |
 | Suspected lost commits kept a tear from being repaired, and the audit then reported its aborted records as lost results | The finding that prevents the repair is the halt's cause |
 
 These were the simulation's:

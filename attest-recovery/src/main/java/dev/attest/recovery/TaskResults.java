@@ -236,29 +236,33 @@ record TaskResults(
                         action);
     }
 
-    /**
-     * Returns the input from {@code startOffset} on that has no results although later input has. It compares the two
-     * results around each of the {@link GapOffsets}.
-     */
+    /** Returns the input from {@code startOffset} on that has no results although later input has. */
     List<InputRange> findGaps(DamagedLog log, long startOffset) {
+        return listSkippedOffsets(log, startOffset).stream()
+                .flatMap(range -> inputs.readRecords(range.startOffset(), range.endOffset(), 1).stream()
+                        .map(first -> range.startOffset() < inputs.getStartOffset()
+                                ? range
+                                : new InputRange(
+                                        input.topic(), input.partition(), first.inputOffset(), range.endOffset())))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the input offsets from {@code startOffset} on between the two results around each of the {@link GapOffsets}. They can be transaction markers. */
+    List<InputRange> listSkippedOffsets(DamagedLog log, long startOffset) {
         ResultFormat format = Objects.requireNonNull(findFormat(log));
         var outputs = new SummaryReader(log, output, record -> parseResult(format, record, input.partition()));
-        List<InputRange> gaps = new ArrayList<>();
+        List<InputRange> ranges = new ArrayList<>();
         for (long offset : GapOffsets.listOffsets(log, output, outputs.getStartOffset())) {
             RecordSummary before = outputs.openTail(offset).findRecord(0);
             long start = Math.max(startOffset, before == null ? 0 : before.inputOffset() + 1);
             for (RecordSummary after : outputs.readRecords(offset, Long.MAX_VALUE, 1)) {
-                if (before != null || outputs.getStartOffset() == 0) {
-                    inputs.readRecords(start, after.inputOffset(), 1)
-                            .forEach(first -> gaps.add(new InputRange(
-                                    input.topic(),
-                                    input.partition(),
-                                    start < inputs.getStartOffset() ? start : first.inputOffset(),
-                                    after.inputOffset())));
+                if (start < after.inputOffset() && (before != null || outputs.getStartOffset() == 0)) {
+                    ranges.add(new InputRange(input.topic(), input.partition(), start, after.inputOffset()));
                 }
             }
         }
-        return gaps.stream().distinct().toList();
+        return ranges.stream().distinct().toList();
     }
 
     /** Returns the input offset after that of the last result, or 0. */

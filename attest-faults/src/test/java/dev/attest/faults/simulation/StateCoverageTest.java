@@ -136,6 +136,26 @@ class StateCoverageTest extends PlanTestBase {
         assertThat(reseedFrom(disk)).singleElement().extracting(Loss::kind).isEqualTo(Loss.Kind.MISSING_IMPORTS);
     }
 
+    @Test
+    void abortedResultsOfAFormerInputArePrintedAsMissing() {
+        long offset = getInput().getOffsets().end();
+        var election = environment.cluster().getTransactionLog().withholdMarkers(output.getName()::equals);
+        machine.setEnabled(true);
+        runFor(10_000);
+        appendPayment("aborted", 1);
+        runFor(500);
+        appendPayment("later", 10);
+        stopWorker();
+        election.getNow(null).run();
+        runFor(20_000);
+        recreateTopic(input);
+
+        assertThat(reseedFrom(machine.getDisk().copy(1)))
+                .filteredOn(loss -> loss.kind() == Loss.Kind.MISSING_RESULTS)
+                .flatMap(Loss::inputs)
+                .contains(new InputRange(input, 0, offset, offset + 1));
+    }
+
     private static void assertUnboundedLoss(List<Loss> losses) {
         assertThat(losses)
                 .filteredOn(loss -> loss.kind() == Loss.Kind.INCOMPLETE_STATE)
