@@ -17,7 +17,7 @@
 | Every halted task is unverified after any election | Rejected again. A job with only its own output partitions has a proof |
 | No search of a shared output is conclusive | Built, and narrowed. The exact repair of a lost marker in the payments job then needed an acceptance, which `SharedOutputLossTest` showed |
 | `recover` halts every task for which the predicate holds | Rejected. A rolling restart of the brokers while the workers are stopped would halt a healthy job with a stage. It does so only after the loss of the control topic |
-| Merge the two replay planners, or replace the cases of `PositionPlan` | Not done. Three of the causes here were in `PositionPlan`, and none came from having two planners |
+| Merge the two replay planners, or replace the cases of `PositionPlan` | Not done. Four of the causes here were in `PositionPlan`, and none came from having two planners |
 
 **Cost.** A halted task of a job with a stage or a dead-letter topic needs an acceptance or `--results-match` if its changelog has had an election that no owner has audited. The code grew instead of shrinking.
 
@@ -44,6 +44,8 @@ A generator whose incidents nearly always combine many kinds failed in about 1 o
 | The input lost a tail, and then its replacement. The replacement's results counted as the state's | After a restart of the offsets, the last run of results is compared with the input too |
 | After the loss of the control topic, a hanging transaction in an output that only a disk named blocked the reseed, and no action ended it | The disk's commits name outputs too |
 | After the loss of the control topic, nothing searched a library job's shared outputs until the other tasks had truncated their indexes | The repin halts each task whose changelog has had a later election |
+| A loss began in deleted commits that had read a lost input tail, so its range ended below that tail's end | After any election of an input, a loss without its first commit has no range |
+| Kafka aborted a confirmed commit, the changelog was lost, and the input then moved to another topic. Only the current topic was compared around the abort | An aborted result that names an offset between its neighbours' is missing |
 | `recover apply` repeated a differing replay for ever | It offers the acceptance. Only `resume` repeats the replay, because only the operator knows whether a setting has changed |
 
 ## Mistakes of the simulation

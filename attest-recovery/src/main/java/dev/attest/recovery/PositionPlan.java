@@ -130,6 +130,13 @@ final class PositionPlan {
                 .findFirst()
                 .orElse(null);
         isMoved |= task != null || partitions.isEmpty();
+        if (task != null && isFormer && !keepsOffsets && hasDiverged && task.hasAbortedGap(log)) {
+            log.addLoss(
+                    Loss.Kind.MISSING_RESULTS,
+                    partition,
+                    policy.maySkip(),
+                    task.output() + " has aborted results of the former " + topic + ", and has later ones");
+        }
         if (task != null && isFormer && !keepsOffsets && hasSeveralPartitions(input.topic())) {
             moveMergedPartition(task, position, target);
             return;

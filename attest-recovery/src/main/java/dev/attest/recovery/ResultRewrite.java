@@ -8,6 +8,7 @@ import dev.attest.control.HaltCause;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
 import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.log.InputNames;
 import dev.attest.plan.Loss;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
@@ -96,15 +97,23 @@ final class ResultRewrite {
     private Stream<HaltCause.LostResults> streamFindings() {
         return losses.stream().map(loss -> {
             var cause = (HaltCause.LostResults) loss.createException(partition).getHaltCause();
-            return hasMoveBack(loss)
+            return mayHaveMoveBack(loss)
                     ? new HaltCause.LostResults(
                             cause.topic(), cause.partition(), cause.startOffset(), List.of(), cause.isProven())
                     : cause;
         });
     }
 
-    /** Returns whether a position goes back between the commits of {@code loss}, so that its two ends bound no range. */
-    private boolean hasMoveBack(LostResults loss) {
+    /** Returns whether a position can go back between the commits of {@code loss}, so that its two ends bound no range. */
+    private boolean mayHaveMoveBack(LostResults loss) {
+        // Deleted commits can have read a lost tail of an input.
+        if (loss.start().positions().isEmpty()
+                && log.getSource().getOffsets(partition).start() > 0
+                && loss.end().positions().keySet().stream()
+                        .filter(name -> !log.isDeleted(name))
+                        .anyMatch(name -> InputProbe.hasElectionFrom(log, InputNames.parseName(name, partition), 0))) {
+            return true;
+        }
         AtomicReference<InputProgress> previous = new AtomicReference<>(loss.start());
         AtomicBoolean isFound = new AtomicBoolean();
         long startOffset = Math.max(

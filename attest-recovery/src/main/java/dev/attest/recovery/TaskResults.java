@@ -7,6 +7,7 @@ import dev.attest.control.ControlRecord.PinnedTopic;
 import dev.attest.control.InputRange;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.execution.ReplayDigest;
+import dev.attest.log.BatchPage;
 import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
 import dev.attest.store.CommitHeader;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -263,6 +265,34 @@ record TaskResults(
             }
         }
         return ranges.stream().distinct().toList();
+    }
+
+    /**
+     * Like {@link #findGaps}, without the input, whose offsets can be those of a former topic. Returns whether an aborted
+     * result names an offset between those of the committed results around it.
+     */
+    boolean hasAbortedGap(DamagedLog log) {
+        ResultFormat format = Objects.requireNonNull(findFormat(log));
+        var outputs = new SummaryReader(log, output, record -> parseResult(format, record, input.partition()));
+        for (long offset : GapOffsets.listOffsets(log, output, outputs.getStartOffset())) {
+            RecordSummary before = outputs.openTail(offset).findRecord(0);
+            for (RecordSummary after : outputs.readRecords(offset, Long.MAX_VALUE, 1)) {
+                BatchPage page = log.waitForResult(
+                        "offset " + offset + " of " + output,
+                        log.getSource().getLog().readBatches(output, Math.max(offset, outputs.getStartOffset())));
+                if ((before != null || outputs.getStartOffset() == 0)
+                        && page.batches().stream()
+                                .limit(1)
+                                .filter(batch -> !batch.isMarker())
+                                .flatMap(batch -> page.decodeRecords(batch).stream())
+                                .flatMap(record -> Stream.ofNullable(parseResult(format, record, input.partition())))
+                                .anyMatch(aborted -> aborted.inputOffset() < after.inputOffset()
+                                        && (before == null || aborted.inputOffset() > before.inputOffset()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns the input offset after that of the last result, or 0. */

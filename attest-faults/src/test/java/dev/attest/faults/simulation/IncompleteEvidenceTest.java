@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlAttributes;
@@ -251,6 +252,48 @@ class IncompleteEvidenceTest extends PlanTestBase {
         assertThat(output.readCommitted(outputOffset)).hasSize(1);
         acceptEveryPlan(Recovery::resumeTasks);
         assertThat(runWorker()).as("results after the rewind").hasSize(1);
+    }
+
+    @Test
+    void abortedResultOfAFormerInputIsPrintedAsMissing() {
+        processPayment("aborted", 1);
+        output.loseLastMarker().run();
+        ConsumerRecord<byte[], byte[]> aborted = output.readUncommitted(0).stream()
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
+        long inputEnd = environment.getPartition(input, 0).getOffsets().end();
+        String later =
+                new String(aborted.value(), UTF_8).replace("\"offset\":" + (inputEnd - 1), "\"offset\":" + inputEnd);
+        environment.cluster().append(new ProducerRecord<>(aborted.topic(), 0, aborted.key(), later.getBytes(UTF_8)));
+        recreateTopic(input);
+        recreateTopic(changelog.getName().topic());
+        recoverDisk();
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .anyMatch(loss -> loss.kind() == Loss.Kind.MISSING_RESULTS
+                        && loss.description().contains("has aborted"));
+    }
+
+    @Test
+    void lossWhoseStartIsDeletedHasNoRangeAfterALostInputTail() {
+        SimulatedPartition payments = environment.getPartition(input, 0);
+        long inputOffset = payments.getOffsets().end();
+        long outputOffset = output.getOffsets().end();
+        processPayment("first", 1);
+        processPayment("second", 1);
+        payments.truncateTo(inputOffset);
+        acceptEveryPlan(Recovery::resumeTasks);
+        runWorker();
+        deleteChangelogRecords();
+        recoverDisk();
+        acceptEveryPlan(Recovery::resumeTasks);
+        processPayment("replacement", 1);
+        output.truncateTo(outputOffset);
+        publishHalt();
+
+        assertThat(acceptEveryPlan(Recovery::resumeTasks))
+                .anyMatch(loss -> loss.kind() == Loss.Kind.MISSING_RESULTS
+                        && loss.inputs().stream().allMatch(range -> range.endOffset() >= inputOffset + 2));
     }
 
     @Test
