@@ -26,6 +26,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Parsing payments](payment-parsing.md)
 - [The CPU time of a record](record-cost.md)
 - [What a worker's CPU time consists of](fixed-costs.md)
+- [The targets for CPU time and latency, against 0.3.0](cost-table.md)
 - [A deserializer's reused object changed queued records](reused-deserializer-object.md)
 - [A serializer's reused array changed pending writes](reused-serializer-array.md)
 - [Short calls were abandoned, and a skip passed nothing](short-calls-abandoned.md)
