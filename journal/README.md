@@ -528,6 +528,7 @@ Each file is one design decision or one bug: the problem, the options with their
 ## Measurements
 
 - [The full shape with 0.4.0](scale-of-0.4.md)
+- [Where the time goes at the full shape](where-the-time-goes.md)
 - [What separate machines showed](scale.md)
 - [Measuring 0.2.0](cluster-runs.md)
 - [Finishing the benchmark series](benchmark.md)
@@ -536,6 +537,7 @@ Each file is one design decision or one bug: the problem, the options with their
 <details><summary>Further entries</summary>
 
 - [The first working version](first-working.md)
+- [Figures of 0.2.0, 0.3.0 and early builds of 0.4.0](figures-before-0.4.md)
 - [Figures of format version 1](format-1-figures.md)
 - [Measuring format version 2](format-2-figures.md)
 - [Benchmarking thousands of partitions on one worker](many-partitions.md)
