@@ -60,6 +60,10 @@ An independent model tester was asked to check each change.
 - The assumption about the other tasks' truncated changelogs never excluded a run, because the changelog was read before its truncation. It now does, but only if neither a disk nor the group's published commit shows the lost commits, and no damage has deleted changelog records.
 - The operator did not repeat an import when the cut-over's refusal advised that.
 
+## Campaigns
+
+With most of these fixes, 1 of 12,006 new seeds failed, for a cause that is fixed above. Another 132 ended at a documented assumption: 131 at an application that looks new, and one at the other tasks' truncated changelogs. Three other campaigns of that hour found eight more failures. One was a timeout of `recover`, whose cause is fixed. No run of 20,000 seeds has passed, so further causes are likely.
+
 ## Wrong guesses
 
 - *Evidence before a repair shows lost commits.* The tear itself looks like one, until it is repaired. The repair hides only the election, so only that is recorded.
