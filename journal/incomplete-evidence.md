@@ -62,7 +62,11 @@ An independent model tester was asked to check each change.
 
 ## Campaigns
 
-With most of these fixes, 1 of 12,006 new seeds failed, for a cause that is fixed above. Another 132 ended at a documented assumption: 131 at an application that looks new, and one at the other tasks' truncated changelogs. Three other campaigns of that hour found eight more failures. One was a timeout of `recover`, whose cause is fixed. No run of 20,000 seeds has passed, so further causes are likely.
+With most of these fixes, 1 of 12,006 new seeds failed, for a cause that is fixed above. Another 132 ended at a documented assumption: 131 at an application that looks new, and one at the other tasks' truncated changelogs. Two earlier campaigns had found seven failures. One was a timeout of `recover`, whose cause is fixed. Two later ones failed in 2 of 6,028 seeds and in none of 1,673.
+
+One of those two is open, and gave no wrong result. After one task's lost commits were recovered, another task halted for the same records of the stage, which no changelog counts any more. Only its trace was read, and it has no test.
+
+No run of 20,000 seeds has passed, so further causes are likely.
 
 ## Wrong guesses
 
