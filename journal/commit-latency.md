@@ -73,3 +73,18 @@ A worker at 2,500 events/s with 13 tasks and 13 standbys used 0.148 to 0.171 cor
 | Scale all compile thresholds by 0.05 | No gain |
 | Background and compiler threads at nice 10 | The worst second's p99 fell from 573 to 264 ms on one worker. Rejected, since a backlog would starve merges |
 | Pipelined epoch lookups, evenly spread coordinators, polling only tasks with work | Not built |
+
+## Saturated brokers
+
+Ten one-core workers processed 400,000 events/s in 2,048 partitions, with six brokers on 14 cores of an otherwise idle machine. Both builds had the socket buffers above.
+They alternated three times, each for 15 s after 40 s of load on new brokers. Two runs of 0.3.0 and one of 686aa994 reached the harness's timeout of 180 s, which
+the others nearly did too, and have no figure and no verdict. All results of the others were right.
+
+| | R, ms | p50, ms | p99, ms | Cores of the brokers |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 199 | 2,463 | 6,751 | 13.5 |
+| 686aa994 | 234, 225 | 2,839, 2,679 | 11,551, 7,391 | 13.2, 13.4 |
+
+**The target, half of 0.3.0's p50, is missed, and both runs were worse than 0.3.0's one.** The p50 is 12 R in all three. The brokers' CPU limits it: the input alone takes
+12.4 of their cores, and a transaction of 205 tasks appends a batch and a marker to 410 partitions. One changelog partition for a group of tasks
+would halve those appends, and lowered a probe's median by 40%. It changes the claims, the barrier and the stored format, and was not built.
