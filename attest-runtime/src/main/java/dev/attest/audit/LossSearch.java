@@ -168,7 +168,11 @@ final class LossSearch {
                 || (transaction.hasCommitRecord() ? repairOffsets.keySet() : completed).contains(transaction.id)) {
             long commitOffset = repairOffsets.getOrDefault(transaction.id, position);
             if (range == null) {
-                if (transaction.lacksIndex() && span.endOffset() > span.epochEnd() && intactProducers.isEmpty()) {
+                // The marker follows the last record, so an epoch that ends at that offset can have lost it.
+                if (transaction.lacksIndex()
+                        && span.epochEnd() < Long.MAX_VALUE
+                        && span.endOffset() >= span.epochEnd()
+                        && intactProducers.isEmpty()) {
                     addLoss(position, commitOffset + 1, span.epochEnd(), /* isContradicted= */ false);
                 }
                 completed.addAll(transaction.listRepairedTransactions());

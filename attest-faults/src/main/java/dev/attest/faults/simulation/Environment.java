@@ -5,6 +5,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -43,9 +44,9 @@ record Environment(
                 .toList();
     }
 
-    /** Returns whether the task's changelog starts early enough to rebuild {@code commit}. */
+    /** Returns whether the task's changelog starts early enough to rebuild {@code commit}, with or without a snapshot. */
     boolean hasRebuildStart(int task, CommitPoint commit) {
-        return commit.header().rebuildStart().offset()
+        return SnapshotCatalog.findMaxLogStart(commit.header())
                 >= getPartition(getTopics().getChangelog(), task).getOffsets().start();
     }
 

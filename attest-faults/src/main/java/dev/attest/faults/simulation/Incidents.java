@@ -93,6 +93,14 @@ final class Incidents {
     }
 
     private long awaitCheckpoints() {
+        // A copy that restores from a snapshot needs the store.
+        simulation.await(
+                "CopiesAreRestored",
+                CHECKPOINT_TIMEOUT_MS,
+                () -> IntStream.range(0, environment.scenario().taskCount())
+                        .allMatch(task ->
+                                fleet.countCopies(task, PhaseName.RUNNING) + fleet.countCopies(task, PhaseName.STANDBY)
+                                        >= fleet.listEnabled().size()));
         // Each snapshot commits, and their interval can be shorter than that of checkpoints.
         environment
                 .bucket()

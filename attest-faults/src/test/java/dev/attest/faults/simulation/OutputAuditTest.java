@@ -394,6 +394,36 @@ class OutputAuditTest extends LoadedFleetTestBase {
                 .matches(isResultLost ? ".* can have been lost.*offsets " + offset + " to " + offset + " of.*" : "");
     }
 
+    /** The producer's next commit marker decides the transaction in the changelog, and none does in the output. */
+    @Test
+    void commitThatHasLostItsIndexAndItsOutputMarkerHaltsTheRunningTask() {
+        startIdleWorker();
+        runFor(ROUND_DURATION_MS);
+        long changelogEnd = getChangelog().getOffsets().end();
+        producer.appendTo(0);
+        while (getChangelog().readCommitted(changelogEnd).isEmpty()) {
+            runFor(1);
+        }
+        runFor(50);
+
+        getOutput().truncateTo(getOutput().getOffsets().end() - 1);
+        getChangelog()
+                .truncateTo(getChangelog().readCommitted(changelogEnd).stream()
+                        .filter(record -> record.key() != null)
+                        .findFirst()
+                        .orElseThrow()
+                        .offset());
+        var unused = environment
+                .cluster()
+                .connect()
+                .writeCommitMarker(
+                        getChangelog().getName(),
+                        getChangelog().listOpenTransactions().get(0));
+        runFor(ROUND_DURATION_MS);
+
+        assertThat(readLastHaltReason()).contains("can have been lost");
+    }
+
     @Test
     void deletedCommitRecordOfExpiredResultsProvesNoLoss() {
         startIdleWorker();
