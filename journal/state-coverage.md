@@ -31,6 +31,7 @@ For payments, the output excludes a lost tail: every result after the state must
 | A coordinator forgot a session whose repair was open. That has only an output index in the changelog, so nothing identified it, and every acquisition waited for its barrier | An output index identifies a session, as a commit record does |
 | Aborted results of lost commits were searched for only if the input had kept its topic ID | For a former topic, the offsets between two results around an abort or an election are a loss, although they can be markers |
 | Suspected lost commits kept a tear from being repaired, and the audit then reported its aborted records as lost results | The finding that prevents the repair is the halt's cause |
+| A commit had lost its output index, and its output only the marker. No record was missing, so the audit passed, and a recovery aborted the results silently | Without an index, a leader epoch that ends just after the last record is a suspected loss |
 
 These were the simulation's:
 
@@ -39,6 +40,27 @@ These were the simulation's:
 - The operator corrected only slow clocks. A fast worker kept the time of a former, slow majority, since no other majority formed.
 - The adoption of a snapshot continued the state of its parent commit instead of the snapshot's.
 - A copy of 3.5 MB needs 175 s at the simulated limit of 20 kB/s, and the run ended after 150 s. This was also the undiagnosed transfer of an earlier campaign.
+- A changelog counted as damaged although a snapshot covered its deleted start. The store also became unavailable while a copy still needed a snapshot.
+
+## Campaigns
+
+Counts with "about" are of stopped campaigns, estimated from their CPU time. Dense runs used a modified generator with more coinciding damage.
+
+| Commit | Mode | First seed | Runs | Failed seeds |
+| --- | --- | --- | --- | --- |
+| bc0dfcc3 | Damage | 1000000, 1010000 | about 5,000 | 1000816, 1002784, 1010090, 1011592 |
+| 0e84c363 | Dense damage | 3000000, 3010000 | 3,450 | 3010083, 3011298, 3011421, 3011598, 3011874 |
+| 0e84c363 | Dense damage, snapshots | 3100000 | 2,000 | 3100004, 3100038, 3101400, 3101542, 3101872 |
+| 0e84c363 | Plain | 1200000 | 2,000 | None |
+| 0e84c363 | Snapshots | 1200000 | 2,000 | None |
+| 5e376b30 | Damage | 1100000 | about 4,000 | 1110084 |
+| dc5ef539 | Damage | 1300000 | about 7,000 | 1301352, 1305183, 1306038, 1307005 |
+| 02b6deef | Damage | 1400000 | about 6,500 | 1400595, 1400834, 1406088 |
+| 01d11d46 | Damage | 1500000 | 6,026 | 1503268, 1505698 |
+| 01d11d46 | Damage, snapshots | 1600000 | 1,597 | 1600353, 1600414, 1600691, 1601455 |
+| 0b3f669e | Damage | 1700000 | 300 | None |
+
+All are fixed but 1505698, which is the [open second halt](incomplete-evidence.md#campaigns) for the records of a stage. No campaign of 20,000 seeds has passed.
 
 **Wrong guess.** The lost tail was listed as a range that is too short. A directed test showed that it could be entirely silent.
 
