@@ -76,7 +76,20 @@ Both were true.
 | 300,000 | 11.7 s | 1.8 s | 2.4 s |
 | 1,500,000, or ten minutes of one of 160 workers | 17.0 s | 1.8 s | 1.7 s |
 
-The target is 30 s with 5 GB. That size was not run, nor was more than one worker's share, although one command plans all tasks.
+With 5.5 GB and those 1,500,000 records, the store was SeaweedFS (`--weed`) and the worker had one core. It, both brokers, the store and the command shared four cores of a machine whose load average was 96 to 220. Every result was right.
+
+| Run | Until every task emits | Verified prefetch | Plain download with a sync, on the same core |
+| --- | --- | --- | --- |
+| 1 | 39.2 s | 34.8 s | 11.3 s |
+| 2 | 33.8 s | 38.2 s | 11.3 s |
+| 3 | 30.5 s | 33.5 s | 12.0 s |
+
+Both targets are **missed**. A run on an idle machine failed in the script's upload, and was not repeated.
+
+- **30 s.** In run 3, about 11 s passed before the command halted the tasks: its start and its plan. Four tasks then adopted their prefetched files within 0.4 s, seven after 7 s and two after 15 s. In run 2, at least two needed 11 s. So later adoptions wait for tasks that already run on that core. The cause is not diagnosed. The filter loads and the priority of a task that was taken over are suspects.
+- **Half the speed of a download.** The prefetch reached a third. It is bound by its core: the worker had used 36 to 40 s of CPU time, its start included, because it verifies every entry. Its 155 MB/s would meet the target on a network of up to about 2.5 Gbit/s.
+
+More than one worker's share was not run, although one command plans all tasks.
 
 ## The state
 
