@@ -9,10 +9,11 @@ import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.Route;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-/** Three workers are killed and restarted together. */
+/** All workers are killed and restarted together. */
 class ResumptionTest extends LoadedFleetTestBase {
     private static final int WORKER_COUNT = 3;
 
@@ -59,6 +60,27 @@ class ResumptionTest extends LoadedFleetTestBase {
 
         assertThat(getFirstProcess().getStatus().isResuming()).isFalse();
         assertThat(listPartitions(PhaseName.STANDBY)).containsAll(standbyPartitions);
+    }
+
+    @Test
+    void timeoutRestartsWhenAnotherTaskRuns() {
+        startWorkers(1, 1, TASK_COUNT, 20_000);
+        long startMs = scheduler.getMonotonicMs();
+        Machine machine = fleet.machines().get(0);
+        // Task 0 can run after 8 s, and task 1 after 18 s.
+        machine.setOnNextStart(process -> process.getConnection()
+                .setRoutesDown(route -> IntStream.range(0, 2)
+                        .anyMatch(partition -> route.equals(createChangelogFetch(partition))
+                                && scheduler.getMonotonicMs() < startMs + 8_000 + 10_000L * partition)));
+        machine.setEnabled(false);
+        fleet.crashAll(false);
+        machine.setEnabled(true);
+
+        runFor(17_500);
+        assertThat(getFirstProcess().getStatus().isResuming()).isTrue();
+
+        runFor(5_000);
+        assertThat(getFirstProcess().getStatus().isResuming()).isFalse();
     }
 
     private Route createChangelogFetch(int partition) {
