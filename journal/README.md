@@ -157,6 +157,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Rebuilding through Kafka](rebuild.md)
 - [A restart with 5 GB of state](restart.md)
 - [The order of a restart's work](restart-order.md)
+- [Stalls of 0.4.0 against 0.3.0](failures-at-peak.md)
 - [SIGTERM during the start-up gave exit code 143](sigterm-during-start-up.md)
 - [SIGTERM stopped the input for a whole transfer](sigterm-stops-input.md)
 - [A cut-off standby counted as caught up](stale-standby.md)

@@ -29,7 +29,7 @@ Local figures are the median time from the launch until each worker's last task 
 
 | Change | Gain by itself |
 | --- | --- |
-| **No profiling code** until the owned tasks have caught up | 3.24 s against 3.79 s, and faster in four of five pairs. The first tier alone, which is the bound, gave 2.62 s |
+| **No profiling code** until the owned tasks have caught up | 3.24 s against 3.79 s, and faster in four of five pairs. The first tier alone, which is the bound, gave 2.62 s. [A single worker's checked stall](failures-at-peak.md) showed no gain |
 | Standbys and the peer port wait as long | None locally (3.61 against 3.36 s), where the port opens after the acquisitions anyway. Kept for the handshakes of a large cluster |
 | Retained copies wait too, and are then opened within the standbys' share of the thread | Not timed alone |
 | A worker writes the placements of its directory's tasks | Not timed alone. It cannot gain on one machine, where the coordinator needs 0.2 s |
