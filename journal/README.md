@@ -506,6 +506,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A sequential specification as the oracle of event time](event-time-oracle.md)
 - [The load generator and the checker](checker.md)
 - [An independent check of the promises](fault-tests.md)
+- [The promise check of 0.4.0](promise-check.md)
 - [Review of changed tests](changed-tests.md)
 
 <details><summary>Further entries</summary>

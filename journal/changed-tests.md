@@ -178,3 +178,19 @@ lets 0.1.0 write them. It fails without the end condition in `Follower.pollAudit
 | `TableFeedsStageTest#factoryOfTheSourceCanRequireARow`, and two cases of `StageSourceDepthTest` | The behavior changed. The changelog names the first; the successors of the others assert exact results |
 | `OverloadDetectorTest` | The class is gone |
 | `PartitionChecker` | `TaskChecker` has all its tests. For a task with several partitions of one input it takes their order from the results, so `attest check` does not check that merge |
+
+## From bc0dfcc3 to the release of 0.4.0
+
+The same reviewer read each change that its author named, and replayed none of the seeds behind them.
+
+| Change | Verdict |
+| --- | --- |
+| `RegionFailoverTest`, `FailoverRun`, `FirstStartAdmissionTest`, `ExpiredTombstoneTest`, `FirstTableLoadTest`, `StandbyAheadTest` | Stricter, or a new refusal or printed loss with the same exact results |
+| `TransferTest`'s slow transfer, two cases of `ResultAlignmentTest`, and `RegionFailoverTest`'s missing import | As strict. Their set-up no longer depends on a random moment or record. The remedy that one of them asserted by chance is now asserted in the case without an earlier state |
+| The history selects a commit's input by topic ID and leader epoch; a repair's records and an adopted snapshot get their real commits | Stricter: the oracle had used the wrong records |
+| The orders model accepts a promised handler time, and a torn sale whose marker was restored | Looser, only after damage. A sale of an ordinary abort still fails |
+| The oracle excuses a replay's other totals, and the order of an unrepaired tear's results | Looser, only after an accepted loss of input. Each result is still checked at its own commit |
+| The oracle requires a mirrored record only through its copy | Looser: a mirror can lose an unread tail, as any input can |
+| The timeout of a damage run grows by each task's largest transfer at the rate limit | Looser, but repeated transfers still fail |
+| The operator repeats imports or corrects fast clocks | Looser, only after the product has advised it or reported the stall |
+| The exclusion for shared outputs, which had never applied | It was wider than its assumption. After this review it also requires that no disk or consumer group has the commits, and that no changelog was trimmed or deleted. It still ignores the write receipt, and also applies after a halt that the control topic has lost |

@@ -216,7 +216,7 @@ class ResultAlignmentTest extends RecoveryTestBase {
         mirrorAndReseed(machine.getDisk(), 0, 80, 80);
 
         assertThatThrownBy(() -> runAction(moveInput(readTopic(input).size())))
-                .hasMessageContaining("its state is ahead of its results");
+                .hasMessageContainingAll("its state is ahead of its results", "only transaction markers");
     }
 
     @Test
