@@ -16,6 +16,8 @@ import javax.management.ObjectName;
 import javax.management.remote.JMXConnectorFactory;
 import javax.management.remote.JMXServiceURL;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -23,6 +25,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.LongDeserializer;
 import org.apache.kafka.common.serialization.LongSerializer;
 
@@ -69,6 +72,19 @@ public final class Probe {
                 ClusterAdmin.waitForLeaders(admin, name, count);
             }
             ClusterAdmin.createAlignedTopic(admin, "merchant-totals", "payments");
+            if (groupSize > 0) {
+                limitRetention(admin);
+            }
+        }
+    }
+
+    /** Leaves most of the brokers' disks to the changelog. */
+    private static void limitRetention(Admin admin) throws Exception {
+        List<AlterConfigOp> changes = new ArrayList<>();
+        Map.of("retention.ms", "300000", "segment.ms", "300000", "segment.jitter.ms", "200000")
+                .forEach((name, value) -> changes.add(new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET)));
+        for (String topic : List.of("payments", "merchant-totals")) {
+            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), changes)).all().get();
         }
     }
 

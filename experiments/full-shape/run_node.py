@@ -206,7 +206,8 @@ def run_client_step(name, second, arguments):
         return start_probe("create", "1g", "create", options.server, *arguments)
     if name == "import" and role == "load":
         count = options.imported_count // options.count
-        return start_load("import", "--import", f"--first-index={index * count}", f"--count={count}", f"--threads={arguments[0]}")
+        return start_load("import", "--import", f"--first-index={index * count}", f"--count={count}",
+                          f"--threads={arguments[0]}", f"--rate={int(arguments[1]) // options.count}")
     if name == "import" and (role, index) == ("check", 0):
         return start_probe("trim", "1g", "trim-imports", options.server, options.application_id)
     if name == "check" and role == "check":

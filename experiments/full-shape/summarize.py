@@ -267,7 +267,7 @@ for interval in options.steady:
 print_single_faults("kill", 4)
 print_single_faults("pause", 3)
 for step, following in zip(schedule, schedule[1:]):
-    if step[0] in ("zone", "roll", "all"):
+    if step[0] in ("zone", "roll", "all", "outage"):
         print_mass_fault(step[0], int(step[1]), int(following[1]) - 2)
 warnings = collections.Counter(re.sub(r"[0-9a-f]{8}|\d+", "N", match[0])[:130]
                                for worker in workers for _, match in worker.get_lines(0, end_s, r"(WARN|ERROR) .*"))
