@@ -56,7 +56,7 @@ def start_probe(name, heap, *arguments):
 
 def start_load(name, *arguments):
     return start_process(name, [f"{options.distributions}/tools/bin/attest", "load", "--bootstrap-server", options.server,
-                                "--application-id", options.application_id, "--merchants=9000000", "--skew=0.8", "--seed=1",
+                                "--application-id", options.application_id, "--merchants=9000000", "--skew=0.8",
                                 *arguments], JAVA_OPTS="-Xmx3g -XX:+UseG1GC -XX:MaxGCPauseMillis=30")
 
 
@@ -206,7 +206,7 @@ def run_client_step(name, second, arguments):
         return start_probe("create", "1g", "create", options.server, *arguments)
     if name == "import" and role == "load":
         count = options.imported_count // options.count
-        return start_load("import", "--import", f"--first-index={index * count}", f"--count={count}",
+        return start_load("import", "--import", "--seed=1", f"--first-index={index * count}", f"--count={count}",
                           f"--threads={arguments[0]}", f"--rate={int(arguments[1]) // options.count}")
     if name == "import" and (role, index) == ("check", 0):
         return start_probe("trim", "1g", "trim-imports", options.server, options.application_id)
@@ -218,11 +218,11 @@ def run_client_step(name, second, arguments):
         config = f"{options.output_directory}/load.properties"
         with open(config, "w") as file:
             file.write("producer.linger.ms=100\nproducer.buffer.memory=268435456\n")
-        # Each generator has its own indexes above the imported ones. Half of its retries come from all lower indexes.
-        load_number = [step[1] for step in steps if step[0] == "load"].index(second)
-        first_index = options.imported_count + (load_number * options.count + index) * 3 * 10**8
         return start_load("load", f"--duration={arguments[0]}s", f"--rate={int(arguments[1]) // options.count}",
-                          f"--first-index={first_index}", "--config", config)
+                          f"--seed={1000 * second + index + 2}", "--config", config)
+    if name == "retries" and (role, index) == ("load", 0):
+        return start_load("retries", f"--duration={arguments[0]}s", f"--rate={arguments[1]}", "--seed=1", "--duplicates=0",
+                          f"--first-index={arguments[2]}")
 
 
 def run_clients():
