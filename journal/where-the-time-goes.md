@@ -37,3 +37,59 @@ The brokers spent 43% of their time computing, 13% in the tunnel and 0% on disk,
 - In the steady state the workers wait, so the change must be in how they use the brokers: spread the marker queues, and never answer a slow broker with more requests.
 - After a restart they compute, so each needs less to do: less compilation, and standbys after the owners.
 - A roll has a tail, so no task may move to a worker that is cold or behind.
+
+## After each change, with empty state
+
+Two more runs on twelve brokers changed the build by restarting all workers. All 519,695,400 results were right. The checker had a third of its former readers.
+
+**The steady wait follows the slowest broker,** and that hides smaller effects. Each row is 30 to 40 s.
+
+| Build | CPU time that the worst broker lost to its host | R | p50; p99 in ms |
+| --- | --- | --- | --- |
+| 0.3.0 | 25% | 48 | 356; 1,109 |
+| bc0dfcc3 | 27% | 45 | 376; 1,435 |
+| With [fewer requests](requests-under-overload.md) and [even coordinators](coordinator-balance.md) | 27%, twice | 38; 41 | 319; 1,209 and 312; 830 |
+| The same | 37%; 44% | 37; 39 | 403; 1,638 and 397; 2,108 |
+| The same at 800,000 events/s | 42% | 35 | 423; 1,982 |
+| With fewer requests only | 41% | 44 | 370; 1,236 |
+| 0.3.0; bc0dfcc3 | 52%; 53% | 46; 44 | 541; 4,868 and 618; 3,990 |
+
+Socket buffers that the kernel sizes did not change R there.
+
+| Phase, in s | Before | With a worker's own tasks first, and no task for a lagging worker |
+| --- | --- | --- |
+| Restart of all: each task's first commit | 14 / 18 / 28 and 13 / 16 / 34 | 10 / 15 / 44. The last worker lost its priority after 15 s, and opened 143 old copies |
+| A zone killed | 1.6 / 2.7 / 4.4 | 1.5 / 2.2 / 2.5 |
+| Rolling restart | 1.9 / 4.6 / 44 | 3.0 / 6.0 / 15. Stopping workers waited for their successors' warm-up, so three zones were out at once |
+
+Both causes were changed before the last run.
+
+**Catching up.** By mistake, one run started its workers 135 s after the load. From their first start, with cold JVMs, they gave 1,984,000, 2,014,000, 1,761,000 and 2,054,000 results a second in four consecutive intervals of 5 s. The mean is 1,953,000, so the target of 2,000,000 is about reached, for 20 s. Workers were 27% idle and brokers 39% over the whole backlog.
+
+## The last table, with state
+
+75bb1308 on 160 one-core workers with **2.3 GB each, not the 5 GB that was planned**, and 66 brokers of 3 cores in groups of three. The import failed at about 7 of 16 billion IDs: a broker that lost 58% of its CPU time held a replica of one partition, whose writes expired after two minutes. No time was left to repeat it. 3% of the events were retries, a third of them of imported IDs.
+
+The state was written by this release at level 3. 0.3.0 then ran on it, and a rolling restart upgraded it to level 4 under load. All 393,270,912 results were right. The hosts were busy: the worst broker lost 53 to 59% of its CPU time throughout, and the mean one 10 to 15%. R was 31 to 41 ms, and a plain transaction took 156 ms, p99 706.
+
+| Phase | 0.3.0 | This release | Limit | The workers' time up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A record's wait: p50, p99 in ms | 404, 1,440 | 452, 1,681 just after the upgrade; 348, 1,644 later | 215: 4.6 R and half of the interval | 35% computing, 27% in the tunnel and other processes, 0% on disk, 10% taken by the host, 28% waiting. The median worker waited 85 ms for its next commit, 70 for its producer, 89 for the produce, 44 for the end and 79 for the markers; it processed and encoded for 40 | Waiting for a slow broker: their produce took 208 to 296 ms |
+| The same at 800,000 events/s | | 458, 1,962 | 245 | 47% computing, 26% waiting | Half of the last six waited for a broker, and half had under 8% idle time |
+| Kills, in s | 1.4, 2.9, 9.9, 3.9, 2.0, 1.4, 1.6, 1.1 | 1.6, 1.7, 1.2, 2.7, 1.9, 2.1, 0.9, 1.4, 3.1, 1.3 | 0.5 | Medians from the successor's start: fence 223 ms, verdict 373, commit 728 | Other tasks waited 1.6 to 4.3 s in the same seconds |
+| Kills at 800,000 events/s | | 1.5, 5.9, 5.2, 10.0, 4.5, 1.9, 2.2, 2.6, 1.6, 2.5 | 0.6 | Fence 332 ms, commit 972 | Other tasks waited up to 21 s. The roll had ended less than a minute before |
+| Power losses | | 1.3, 2.5, 1.9, 1.3, 1.2 | 0.8, with the failure timeout | | Other tasks waited 2.1 to 3.0 s |
+| A zone killed, by task | 1.4 / 2.6 / 4.0 | 1.4 / 3.2 / 6.5 | 0.5 | Fence 285 ms, commit 777 | Not traced |
+| A rolling restart, a zone every 10 s, by task | 4.3 / 12 / 38, as the upgrade | 3.7 / 13 / 41 | 0.5 | A restarted worker: 72% computing, 13% in the tunnel, 9% taken by the host, 6% waiting. Stopping took 16 / 32 / 62 s | More work: the workers of the last tasks had 0 to 9% idle time, and most also sent copies at 7 to 16 MB/s. 123 copies were transferred |
+| Power loss of all: each task's first commit | | 12 / 17 / 22 | About 5 | 72% computing, 15% in the tunnel, 11% taken by the host, 2% waiting. Compilers had 22% of the core, and the task thread 12% | Slower machines: the last five lost 12 to 20% to their hosts |
+| The same, until waits are below 1.5 s | | 28 / 45 / 76 | About 6 | 67% computing, 7% waiting | The same |
+
+Only five workers had a disk that drops unsynced writes. In the power loss of all, the others lost their page cache.
+
+### What stands in the way
+
+- **The steady p99** is the slowest broker's. Every task with a replica there waits for three replications of it in each commit, and no choice of ours avoids that. The p50 is within twice its limit; the p99 is not.
+- **A kill** is hidden by that tail. The acquisition itself takes 20 R, against a limit of 8.
+- **A restart** is CPU time on a cold JVM, of which the task thread gets an eighth. It needs code that is compiled ahead of time, which Java 17 lacks.
+- **A rolling restart** is the worst result, at 80 times its limit. A zone every 10 s is faster than a worker stops and warms up, so several zones are out at once. Copies are then replaced, which loads the warm workers further. Killing a zone costs less than stopping it. A stop that releases everything at once, and no replacement of copies while a roll is under way, are untried.
+- **A lead:** with imported state, workers of both releases used twice the CPU time of those with empty state, and no longer fetched once for each commit. Stall reports named a wait for the end of the import topic. Whether the unfinished import causes that is unknown.

@@ -35,6 +35,7 @@ class Machine:
             records = [json.loads(line) for line in file if line.endswith("}\n")]
         self.header = records[0]
         self.role, self.index, self.start_time = (self.header[name] for name in ("role", "index", "start_time"))
+        records = [records[0]] + [record for record in records[1:] if "role" not in record]
         for record in records:
             record["time"] -= self.start_time
         self.events = [record for record in records if "event" in record]
