@@ -65,3 +65,54 @@ truncated. After a restart, all 5,907,581 results were correct. It reached neith
 | New copy of 40 million IDs, s | b916cda1 | 16.8 | 22.0 | 236 |
 
 The other faults ran on a96496d0, and the other jobs on b916cda1. [failover-steps.md](failover-steps.md) has the stalls with 5 GB.
+
+## The summary that the manual of 0.2.0 gave
+
+### The full shape
+
+With **empty state**, twelve 8-core brokers used Kafka's own replica assignment, and both releases ran on them in turn. With **5 GB per worker** (16 billion IDs, which no payment repeated), the changelog needed 48 brokers of 3 cores, which replicated in groups of three.
+
+| Measure | Empty state | The same with 0.1.0 | 5 GB per worker | Target |
+| --- | --- | --- | --- | --- |
+| Correct results; none was wrong | 276 million | 49 million | 237 million | |
+| R | 48 ms | 40 ms | not recorded | |
+| Steady wait: p50, p99 | 295, 745 ms | 410, 1,400 ms | 205, 505 ms | 170, 300 ms |
+| Worker killed, n=10 | 0.97 s (1.94) | 2.42 s (2.54), n=5 | 0.86 s (1.34) | 0.5 (0.8) |
+| Worker paused, n=10 | 1.20 s (1.57) | 2.99 s (3.27), n=5 | 1.01 s (1.89) | 0.75 (1) |
+| Worker cut off, n=10 | | | 1.52 s (2.08) | 0.75 (1) |
+| Power loss of a worker, n=10 | | | 1.61 s (2.22) | 0.75 (1) |
+| A zone's 16 workers killed | 1.92 s | | 1.64 s | 1.2 s |
+| Power loss of all: from the launch until half and all tasks have committed | 9 s, 22 s | | 11 s, 25 s | 6 s |
+| Rolling restart of all workers, a zone every 15 s: longest wait | 5.6 s | | | 1 s |
+| Rolling restart of all brokers, one every 20 s | 9.4 s (15.4) | | | A plain producer's 5.7 s (9.8), plus 0.5 |
+| Cores per worker process; per broker machine | 0.18; 5.5 | 0.13; 4.9 | 0.17; 2.0 | |
+
+**Every target in this table is missed.** A plain transactional producer with one partition had a median wait of 294 ms beside the first column; [the journal](marker-queues.md) explains that floor.
+
+- **Lost disks.** With 5 GB, the zone's workers returned with empty disks. They had all their copies again after 119 to 194 s (median 156), while the p99 stayed below 0.8 s. One overloaded successor fell 13.7 s behind.
+- **Slow disks.** The power loss of all with 5 GB ran on disks limited to 125 MB/s and 3,000 operations a second. Its longest wait was 51 s, against 36 s with empty state. Neither rebuilt a task.
+- **False failovers.** Six sessions ended on workers without an injected fault, in 57 worker-hours. The target is one in 50.
+- **New topics** had waits of 15 to 30 s under their first load, with both releases.
+- The workers of 0.1.0 were stopped before their last 0.2 s of input, so its check reported those results as missing.
+- **Kafka Streams has no figure here.** It gave only correct results, but had not worked off the backlog of that first load after four minutes.
+
+### 1,000 workers
+
+The same twelve brokers, empty state and 100,000 events/s. Three or four workers shared each core, with 512 MB of heap. R was 66 ms, and the plain producer's median wait 0.8 s. All 21 million results were correct.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| All tasks verified | 38 s after the launch; 14 s after the last worker joined | 20 s after the last start: **missed** |
+| The coordinator's process | 0.38 cores | 0.5 |
+| Steady wait: p50, p99 | 1.05 s, 4.9 s | |
+| Worker killed, n=10 | 2.8 s (5.3) | 0.5 (0.8): **missed** |
+| Worker paused for 5 s, n=10 | 5.0 s (6.0) | 0.75 (1): **missed** |
+| Sessions of live workers that ended before the first fault | 14 | |
+
+During such an overload, a silent worker keeps its tasks for up to 5 s longer. B brokers complete at most about B² / (1.7 R) transactions a second, so 1,000 workers need more than twelve.
+
+| Control traffic without faults | 160 workers | 1,000 workers |
+| --- | --- | --- |
+| Requests/s per worker | 16 | 18 |
+| Requests/s per broker, mean | 210 | 1,480 |
+| Received from the control and heartbeat topics: median worker; coordinator | 1.4 KB/s; 167 KB/s | 3.0 KB/s; 350 KB/s |

@@ -53,3 +53,5 @@ The same timetable ran on other machines, whose hosts were busier. The later bui
 | Cores of the median worker | 0.144 | 0.253 |
 
 **The new build was far slower, and this run does not show why.** 0.3.0 itself got worse during its run, with a p99 of 2 to 3 s and no fault, so the hosts' load was rising; the load generators also fell behind in the second run. But the workers' CPU time rose by three quarters, and the new build's R reached 420 ms, which its own requests can have caused. So a regression since cda71dce is possible, and no tail has been shown to be shorter. The candidates are the probes for added partitions, the audit's lookups of the coordinators' epochs, and the standbys' rehearsals.
+
+[Later runs](where-the-time-goes.md) recorded the CPU time that each machine lost to its host, and 0.3.0 was as slow beside a starved broker.

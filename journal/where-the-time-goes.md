@@ -93,3 +93,11 @@ Only five workers had a disk that drops unsynced writes. In the power loss of al
 - **A restart** is CPU time on a cold JVM, of which the task thread gets an eighth. It needs code that is compiled ahead of time, which Java 17 lacks.
 - **A rolling restart** is the worst result, at 80 times its limit. A zone every 10 s is faster than a worker stops and warms up, so several zones are out at once. Copies are then replaced, which loads the warm workers further. Killing a zone costs less than stopping it. A stop that releases everything at once, and no replacement of copies while a roll is under way, are untried.
 - **A lead:** with imported state, workers of both releases used twice the CPU time of those with empty state, and no longer fetched once for each commit. Stall reports named a wait for the end of the import topic. Whether the unfinished import causes that is unknown.
+
+### 1,000 workers again
+
+75bb1308 on the 66 brokers, with empty state and three workers to a core. All 67,903,044 results were right. It recovered instead of collapsing, but never became steady: the p50 fell from 76 s to 1.1 s in 160 s, and the p99 from 123 s to 7 s. Seven kills during that time stalled for 20.3, 4.0, 4.5, 4.1, 6.6, 3.5 and 3.8 s.
+
+The workers' machines were 3% idle. For 1,478 transactions a second, the brokers still got 69,708 `ListOffsets` and 62,585 `Metadata` requests, and `attest-request` was each worker's second busiest thread. `BrokerProbe` logged 10,554 warnings. It asks every broker, so its cost probably grows with workers times brokers even with its backoff; that was not counted by sender. The next step is to ask only the brokers that a worker uses.
+
+**A wrong guess:** that the backoff had removed this load. It had been measured with three brokers.
