@@ -8,14 +8,15 @@ Every result was checked. A cell lists its runs, or their median and range. The 
 
 | Measure | Runs of each | 0.3.0 | 0.4.0 | Target | Floor |
 | --- | --- | --- | --- | --- | --- |
-| Workers' cores at 400,000 events/s | 0 | |  | Half | 0.5 |
-| Its p99, ms | 0 | |  | 40% | 130 |
-| Its p50 with 2,048 partitions, s | 0 | | | Half | |
+| Workers' cores at 400,000 events/s, of the earlier build 6f58d177 | 3 | 4.4, 3.1, 4.2 | 2.8, 3.1, 3.1 | Half: **missed** | 0.5 |
+| Its p99, ms: the median | 3 | 489 | 493 | 40%: **missed** | 130 |
+| Its stall after a kill, s: the median | 3 | 0.90 | 0.84 | 40%: **missed** | |
+| Its p50 with 2,048 partitions, s. Three further runs timed out | 1 and 2 | 2.46 | 2.84, 2.68 | Half: **missed** | |
 | Backlog with 20 million live IDs, 1,000 events/s | 3 | 118, 189, 208 | 122, 203, 215 | Twice: **missed** | 2,100 |
 | The same, times Kafka Streams | 3 | 6.1 | 6.5 | 20: **missed** | |
 | Backlog with 100 million imported IDs | 3 | 243, 220, 202 | 216, 252, 212 | Twice: **missed** | 2,100 |
 | The same, times Kafka Streams | 3 | 6.6 | 6.4 | 12: **missed** | |
-| Cores at 2,500 events/s, with 13 tasks and 13 standbys | 0 | |  | Half | 0.02 |
+| Cores at 2,500 events/s, with 13 tasks and 13 standbys | 3 | 0.116, 0.121, 0.130 | 0.129, 0.132, 0.144 | Half: **missed** | 0.02 |
 | p50 with `commit.interval.ms=5`, ms | 3 | 23, 25, 25 | 11, 14, 15 | 15: met | 10 |
 | Its p99, ms | 3 | 45, 50, 49 | 28, 36, 35 | 40: met | |
 | A new copy of 1.1 GB from a peer, s | 3, and 1 side by side | 15.7, 14.3, 10.2; 12.2 | 18.3, 17.3, 14.5; 11.6 | Half: **missed** | 4 |

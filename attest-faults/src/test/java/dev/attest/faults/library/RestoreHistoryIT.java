@@ -249,7 +249,9 @@ class RestoreHistoryIT {
             assertThat(retired.readResults(1)).hasSize(1);
             retired.stopWorker();
             recreateTopic("retired-input");
-            current.startWorker("--output=retired-output");
+            // The output has a result of the other application, which would refuse this first start.
+            Path sharing = Files.writeString(directory.resolve("retired.properties"), "topics.shared.with=retired");
+            current.startWorker("--output=retired-output", "--config=" + sharing);
             current.sendPayment(0, "m", "b", 10);
             assertThat(retired.readResults(2)).hasSize(2);
 
