@@ -104,8 +104,8 @@ class ControlCodecTest {
                 .hasMessageContaining("unknown type 31");
         assertThatThrownBy(() -> decodeLevel(2, TaggedFields.Tag.createRequired(9)))
                 .hasMessageContaining("required tag 9");
-        assertThatThrownBy(() -> decodeLevel(5, TaggedFields.Tag.createOptional(9)))
-                .hasMessageContaining("feature level 5");
+        assertThatThrownBy(() -> decodeLevel(6, TaggedFields.Tag.createOptional(9)))
+                .hasMessageContaining("feature level 6");
     }
 
     private static ControlRecord decodeLevel(int number, TaggedFields.Tag tag) {

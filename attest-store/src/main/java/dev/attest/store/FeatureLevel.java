@@ -13,13 +13,16 @@ public enum FeatureLevel {
     LEVEL_3(3),
 
     /** Format version 2, with records and fields that a worker of level 3 would ignore or reject. */
-    LEVEL_4(4);
+    LEVEL_4(4),
+
+    /** Format version 2, with records and fields that a worker of level 4 would ignore or reject. */
+    LEVEL_5(5);
 
     /** The lowest level at which this release runs tasks. It still reads what was stored below it. */
     public static final FeatureLevel MINIMUM = LEVEL_3;
 
     /** The highest level that this release supports. */
-    public static final FeatureLevel LATEST = LEVEL_4;
+    public static final FeatureLevel LATEST = LEVEL_5;
 
     private final int number;
 

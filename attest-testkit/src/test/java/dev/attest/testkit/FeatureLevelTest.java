@@ -2,7 +2,7 @@ package dev.attest.testkit;
 
 import static dev.attest.store.FeatureLevel.LEVEL_1;
 import static dev.attest.store.FeatureLevel.LEVEL_3;
-import static dev.attest.store.FeatureLevel.LEVEL_4;
+import static dev.attest.store.FeatureLevel.LEVEL_5;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,12 +38,12 @@ class FeatureLevelTest {
     private final Deployment deployment = new Deployment(1, "input", "output", "added");
 
     @Test
-    void newApplicationStartsAtLevel4WhichNoLaterRecordLowers() {
+    void newApplicationStartsAtLevel5WhichNoLaterRecordLowers() {
         deployment.deploy(APPLICATION, 0);
-        assertLevel(LEVEL_4);
+        assertLevel(LEVEL_5);
         appendRecord(new ControlRecord.Level(LEVEL_1));
         appendRecord(new ControlRecord.LevelHold());
-        assertLevel(LEVEL_4);
+        assertLevel(LEVEL_5);
     }
 
     @Test
@@ -58,9 +58,9 @@ class FeatureLevelTest {
         deployment.scheduler.runFor(120_000);
         assertLevel(LEVEL_3);
         assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
-                .containsExactly("Feature level 4 waits for [abcdef01]");
+                .containsExactly("Feature level 5 waits for [abcdef01]");
         appendTombstone(absent);
-        assertLevel(LEVEL_4);
+        assertLevel(LEVEL_5);
     }
 
     @Test
@@ -79,7 +79,7 @@ class FeatureLevelTest {
         // This worker's probe finds the heartbeats of worker 0.
         deployment.deploy(APPLICATION, 1);
 
-        assertLevel(LEVEL_4);
+        assertLevel(LEVEL_5);
         assertProcessingContinues();
     }
 

@@ -136,7 +136,7 @@ class StageUpgradeTest {
 
         var unused = new DriverWorker(program, scheduler, scheduler, cluster, disk);
         scheduler.runFor(30_000);
-        assertThat(Deployment.readControl(cluster).getFeatureLevel()).isEqualTo(FeatureLevel.LEVEL_4);
+        assertThat(Deployment.readControl(cluster).getFeatureLevel()).isEqualTo(FeatureLevel.LATEST);
     }
 
     @Test

@@ -8,16 +8,19 @@ import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.Installation;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Upgrades from 0.3.0 under load, rolls back, and upgrades again. */
+/** Upgrades from 0.3.0 and from 0.4.0 under load, rolls back, and upgrades again. */
 class RollingUpgradeIT extends UpgradeTestBase {
-    private static final String OLD_LEVEL = "Feature level: 3";
+    private int oldLevel;
 
-    @Test
-    void upgradeWithFaultsKeepsEveryPromise() throws Exception {
+    @ParameterizedTest
+    @EnumSource(names = {"VERSION_0_3_0", "VERSION_0_4_0"})
+    void upgradeWithFaultsKeepsEveryPromise(PreviousRelease release) throws Exception {
+        oldLevel = release.getFeatureLevel();
         runUpgrade(
-                PreviousRelease.VERSION_0_3_0,
+                release,
                 /* brokerCount= */ 3,
                 job -> {
                     upgradeWithFaults(job);
@@ -31,13 +34,13 @@ class RollingUpgradeIT extends UpgradeTestBase {
         checkAfterLoad(job);
         injectFaults(job, 0);
         injectFaults(job, 1);
-        assertThat(runUpgradeCommand(job, "hold")).contains(OLD_LEVEL, "Feature level 4 waits for");
+        assertThat(runUpgradeCommand(job, "hold")).contains("Feature level: " + oldLevel, "Feature level 5 waits for");
         for (int index = 1; index < workers.size(); index++) {
             replaceWorker(index, Installation.getLauncher());
             checkAfterLoad(job);
         }
         assertThat(runUpgradeCommand(job, "remove", "--absent"))
-                .contains(OLD_LEVEL, "is held")
+                .contains("Feature level: " + oldLevel, "is held")
                 .doesNotContain("waits for");
     }
 
@@ -60,10 +63,11 @@ class RollingUpgradeIT extends UpgradeTestBase {
         oldWorker.pause();
         job.waitForRunningTasks(status -> status.workers().size() < workers.size());
         Thread.sleep(2 * LOAD_DURATION_MS);
-        assertThat(runUpgradeCommand(job, "show")).contains(OLD_LEVEL, "absent, up to level 3");
+        assertThat(runUpgradeCommand(job, "show"))
+                .contains("Feature level: " + oldLevel, "absent, up to level " + oldLevel);
         runUpgradeCommand(job, "remove", "--absent");
         ClusterAdmin.waitUntil(
-                "feature level 4", () -> runUpgradeCommand(job, "show").contains("Feature level: 4"));
+                "feature level 5", () -> runUpgradeCommand(job, "show").contains("Feature level: 5"));
         job.checkResults();
 
         resumeOlderWorker(job);

@@ -10,6 +10,7 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.Installation;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.harness.load.Workload;
+import dev.attest.store.FeatureLevel;
 import dev.attest.task.Verdict;
 import java.io.IOException;
 import java.time.Duration;
@@ -79,7 +80,7 @@ class StoredDataUpgradeIT extends UpgradeTestBase {
         for (int index = firstIndex; index < workers.size(); index++) {
             replaceWorker(index, Installation.getLauncher());
         }
-        job.waitForRunningTasks(status -> status.upgrade().featureLevel() == 4);
+        job.waitForRunningTasks(status -> status.upgrade().featureLevel() == FeatureLevel.LATEST.getNumber());
         job.checkResults();
     }
 }

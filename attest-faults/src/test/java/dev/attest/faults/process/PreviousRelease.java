@@ -12,7 +12,8 @@ import java.util.List;
 public enum PreviousRelease {
     VERSION_0_1_0("cf5b364e2bac98644184c8d4dc44abaea423886e", 1),
     VERSION_0_2_0("39d07dc70a91e8e1e4039fb3ed197213456e6129", 2),
-    VERSION_0_3_0("47ff0e59198bd2ac7406a201b70cbf5aff3a680b", 3);
+    VERSION_0_3_0("47ff0e59198bd2ac7406a201b70cbf5aff3a680b", 3),
+    VERSION_0_4_0("2b0848c3444ccf5bf80c6f037fd530780dcf1fbe", 4);
 
     private static final int NO_HISTORY_EXIT_CODE = 3;
 
