@@ -1,10 +1,12 @@
 package dev.attest.execution;
 
 import dev.attest.store.CommitField;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.WindowedSetReader;
-import java.util.Collections;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -21,21 +23,57 @@ public record EpochCorrection(long beforeMs, long afterMs) {
     static final long LIMIT_MS = 100_000_000_000L;
 
     private static final CommitField<ByStore> FIELD = new CommitField<>(10, ByStore.class);
+    private static final String ATTRIBUTE_PREFIX = "epoch-correction:";
 
     /** The value of the commit field. */
     public record ByStore(SortedMap<String, EpochCorrection> corrections) {}
 
     static SortedMap<String, EpochCorrection> readField(InputProgress progress) {
         ByStore field = progress.findField(FIELD);
-        return field == null ? Collections.emptySortedMap() : field.corrections();
+        return field == null ? parseAttributes(progress) : field.corrections();
+    }
+
+    private static SortedMap<String, EpochCorrection> parseAttributes(InputProgress progress) {
+        SortedMap<String, EpochCorrection> corrections = new TreeMap<>();
+        progress.attributes().forEach((name, value) -> {
+            if (name.startsWith(ATTRIBUTE_PREFIX)) {
+                String storeName = name.substring(ATTRIBUTE_PREFIX.length());
+                String[] parts = value.split(";", -1);
+                EpochCorrection correction = new EpochCorrection(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+                if (value.equals(correction.formatAttribute(progress, storeName))) {
+                    corrections.put(storeName, correction);
+                }
+            }
+        });
+        return corrections;
+    }
+
+    /** An older release carries the attribute on unchanged, so a pending correction names the times for which it holds. */
+    private String formatAttribute(InputProgress progress, String storeName) {
+        return beforeMs + ";" + afterMs + (isPending() ? ";" + TaskTime.formatTimes(progress, storeName) : "");
     }
 
     static InputProgress removeField(InputProgress progress) {
-        return progress.withFields(progress.fields().withoutField(FIELD.tag()));
+        return saveAttributes(progress.withFields(progress.fields().withoutField(FIELD.tag())), Map.of());
     }
 
-    static InputProgress saveField(InputProgress progress, SortedMap<String, EpochCorrection> corrections) {
-        return corrections.isEmpty() ? progress : progress.withField(FIELD, new ByStore(corrections));
+    /** Below feature level 4, which permits no field, attributes hold the corrections. */
+    static InputProgress saveField(
+            InputProgress progress, SortedMap<String, EpochCorrection> corrections, FeatureLevel level) {
+        if (corrections.isEmpty()) {
+            return progress;
+        }
+        return level.isAtLeast(FeatureLevel.LEVEL_4)
+                ? saveAttributes(progress, Map.of()).withField(FIELD, new ByStore(corrections))
+                : saveAttributes(progress, corrections);
+    }
+
+    private static InputProgress saveAttributes(InputProgress progress, Map<String, EpochCorrection> corrections) {
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX));
+        corrections.forEach((storeName, correction) ->
+                attributes.put(ATTRIBUTE_PREFIX + storeName, correction.formatAttribute(progress, storeName)));
+        return progress.withAttributes(attributes);
     }
 
     /** Returns a function from the stored timestamp of a live pair, in seconds, to the one that counts. */

@@ -309,13 +309,10 @@ final class TaskScope implements TaskContext {
                 .forEach(store -> time.getStoreTime(store.name()).startCorrection());
     }
 
-    /** Returns {@code progress} with the typed fields that the feature level permits. */
+    /** Returns {@code progress} with the state of the task's times. */
     InputProgress saveFields(InputProgress progress) {
         LogQueries queries = context.queries();
-        return queries.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
-                ? time.saveFields(
-                        progress, queries.getWorkerTimeMs(context.clock()), queries.getBrokerTimeLowerBoundMs())
-                : progress;
+        return time.saveFields(progress, queries.getFeatureLevel(), queries.getWorkerTimeMs(context.clock()), queries.getBrokerTimeLowerBoundMs());
     }
 
     private void recordLookup(StoreSpec store) {

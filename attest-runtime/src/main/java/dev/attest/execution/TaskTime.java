@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.execution.ReplayExpectation.TimeBounds;
 import dev.attest.program.EventTimeState;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.WindowedSetReader;
 import java.util.ArrayList;
@@ -66,6 +67,11 @@ public final class TaskTime {
         return pending.startsWith(PENDING_VALUE_PREFIX)
                 ? Long.parseLong(pending.substring(PENDING_VALUE_PREFIX.length()))
                 : 0;
+    }
+
+    /** Returns a text that changes whenever the time of {@code storeName} does. */
+    static String formatTimes(InputProgress progress, String storeName) {
+        return progress.streamTimeMs() + ";" + progress.attributes().getOrDefault(ATTRIBUTE_PREFIX + storeName, "");
     }
 
     /** Returns {@code progress} with the times of a task that has processed nothing. */
@@ -173,11 +179,11 @@ public final class TaskTime {
         return isClockDisputed;
     }
 
-    /** Returns {@code progress} with the fields of feature level 4. */
-    InputProgress saveFields(InputProgress progress, long workerTimeMs, long brokerTimeMs) {
-        InputProgress saved = ClockDispute.updateField(progress, getLatestTimeMs(), workerTimeMs, brokerTimeMs);
+    /** Returns {@code progress} with the clock dispute and the corrections, in the form that {@code level} permits. */
+    InputProgress saveFields(InputProgress progress, FeatureLevel level, long workerTimeMs, long brokerTimeMs) {
+        InputProgress saved = ClockDispute.updateField(progress, level, getLatestTimeMs(), workerTimeMs, brokerTimeMs);
         isClockDisputed = ClockDispute.isOpenIn(saved);
-        return EpochCorrection.saveField(saved, corrections);
+        return EpochCorrection.saveField(saved, corrections, level);
     }
 
     StoreTime getStoreTime(String storeName) {

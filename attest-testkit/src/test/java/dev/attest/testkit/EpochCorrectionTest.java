@@ -1,5 +1,6 @@
 package dev.attest.testkit;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static dev.attest.testkit.Fixtures.TABLE;
@@ -78,7 +79,6 @@ class EpochCorrectionTest {
         assertThat(driver.readOutput(OUTPUT)).map(InputRecord::getValue).isEqualTo(expected);
     }
 
-    /** Feature level 3 records no pending correction. */
     @Test
     void entriesOfFeatureLevel3CountAsWrittenAtTheCorrection() {
         Deployment deployment = new Deployment(1, INPUT.name(), OUTPUT.name());
@@ -94,6 +94,28 @@ class EpochCorrectionTest {
         deployment.settle();
 
         assertThat(deployment.readValues(OUTPUT.name(), 0)).containsExactly("false,false", "true,true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void correctionAtFeatureLevel3SurvivesARestart(boolean releasesHold) {
+        Deployment deployment = new Deployment(1, INPUT.name(), OUTPUT.name());
+        var unusedHold = deployment.operator.append(new ControlRecord.LevelHold());
+        deployment.deploy(createApplication(1, /* hasTimers= */ false), 0);
+        deployment.sendToAll(INPUT.name(), "", 1_000);
+        long correctedTimeMs = deployment.scheduler.getEpochMs();
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            deployment.sendToAll(INPUT.name(), "", correctedTimeMs + restartCount);
+            deployment.settle();
+            deployment.killWorker(0);
+            if (releasesHold) {
+                var unusedRelease = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
+            }
+            deployment.deploy(createApplication(1, /* hasTimers= */ false), 0);
+        }
+
+        assertThat(deployment.readValues(OUTPUT.name(), 0))
+                .containsExactly("false,false", "true,true", "true,true", "true,true");
     }
 
     private static void assertQueries(TestDriver driver, Map<String, Long> writeTimesMs, long timeMs) {
