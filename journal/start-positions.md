@@ -20,7 +20,7 @@ A task commits the start as a finished handover. Recovery, the audit and the exp
 
 A handover's replay would also add a week of amounts to the totals, and an imported opening balance would count them twice. `processLookback` is a separate method, so that a processor which does not know about lookbacks does nothing, rather than everything.
 
-The window is event time. The first plan took `now - window` for the end, which reads nothing from a topic whose last record is older than the window, although the next record can carry that old time. The search therefore finds each partition's latest timestamp: one lookup for an active partition, and up to about 60 for an idle one. Kafka's `MAX_TIMESTAMP` lookup would need one, but returns the timestamp of any bad clock, and cannot be limited to a time.
+The window is event time. The first plan took `now - window` for the end, which reads nothing from a topic whose last record is older than the window, although the next record can carry that old time. The search therefore finds each partition's latest timestamp, at first by lookups, and [now](start-at-transaction-marker.md) from its last records. Kafka's `MAX_TIMESTAMP` lookup would need one, but returns the timestamp of any bad clock, and cannot be limited to a time.
 
 Kafka does not say which timestamps it has deleted. Only a retained record before the lookback proves it complete, so an idle partition whose records have all expired is refused too, until `--earlier-ids retained`.
 

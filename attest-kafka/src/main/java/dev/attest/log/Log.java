@@ -85,7 +85,10 @@ public interface Log extends AutoCloseable {
     /** Returns the log start offset and the high watermark. Concurrent calls are batched. */
     CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);
 
-    /** Returns the offset of the first record, committed or not, whose timestamp is at least {@code timestampMs}. */
+    /**
+     * Returns a lower bound of the offset of the first committed record whose timestamp is at least {@code timestampMs}.
+     * It can be that of an aborted record, or of a transaction marker, which has the broker's time.
+     */
     CompletableFuture<OptionalLong> findOffsetForTime(TopicPartition partition, long timestampMs);
 
     /** Returns the last stable offset at an instant after the call began, never that of a deposed leader. */

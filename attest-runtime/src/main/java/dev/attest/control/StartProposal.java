@@ -31,6 +31,7 @@ final class StartProposal {
     private final ControlView control;
     private final Scheduling scheduling;
     private final Supplier<UUID> nonces;
+    private final CommittedScans scans;
     private final Map<String, Request<InputStart>> searches = new HashMap<>();
     private final Map<String, Request<Long>> appends = new HashMap<>();
     private volatile @Nullable String refusal;
@@ -42,10 +43,12 @@ final class StartProposal {
         this.control = control;
         this.scheduling = scheduling;
         this.nonces = nonces;
+        scans = new CommittedScans(log, scheduling);
     }
 
     /** Returns whether all offsets are known. Throws {@link ConfigurationException} if they are unsuitable. */
     boolean pollOffsets() {
+        scans.poll();
         boolean isDone = true;
         for (String topic : listNewInputs()) {
             isDone &= searches.computeIfAbsent(
@@ -53,6 +56,9 @@ final class StartProposal {
                             absent -> new Request<>(
                                     "find the start of topic " + topic, scheduling, () -> resolveStart(topic)))
                     .poll();
+        }
+        if (isDone || refusal != null) {
+            scans.close();
         }
         if (refusal != null) {
             throw new ConfigurationException("Cannot start the input of application '"
@@ -133,6 +139,7 @@ final class StartProposal {
         List<CompletableFuture<StartSearch.Outcome>> outcomes = IntStream.range(0, partitionCount)
                 .mapToObj(partition -> new StartSearch(
                                 log,
+                                scans,
                                 new TopicPartition(topic, partition),
                                 program.getStartPosition(topic),
                                 brokerTimeMs)

@@ -22,7 +22,8 @@ public record ClockDispute(boolean isOpen) {
     }
 
     /** Opens or closes the dispute of {@code progress}. {@code brokerTimeMs} is negative if it is unknown. */
-    static InputProgress updateField(InputProgress progress, FeatureLevel level, long taskTimeMs, long workerTimeMs, long brokerTimeMs) {
+    static InputProgress updateField(
+            InputProgress progress, FeatureLevel level, long taskTimeMs, long workerTimeMs, long brokerTimeMs) {
         boolean wasOpen = isOpenIn(progress);
         boolean isOpen = brokerTimeMs > workerTimeMs + TaskTime.MAX_LEAD_MS
                 && (wasOpen

@@ -29,7 +29,6 @@ import dev.attest.program.LogQueries;
 import dev.attest.program.ProcessingException;
 import dev.attest.program.RecordId;
 import dev.attest.runtime.Request;
-import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
@@ -312,7 +311,11 @@ final class TaskScope implements TaskContext {
     /** Returns {@code progress} with the state of the task's times. */
     InputProgress saveFields(InputProgress progress) {
         LogQueries queries = context.queries();
-        return time.saveFields(progress, queries.getFeatureLevel(), queries.getWorkerTimeMs(context.clock()), queries.getBrokerTimeLowerBoundMs());
+        return time.saveFields(
+                progress,
+                queries.getFeatureLevel(),
+                queries.getWorkerTimeMs(context.clock()),
+                queries.getBrokerTimeLowerBoundMs());
     }
 
     private void recordLookup(StoreSpec store) {

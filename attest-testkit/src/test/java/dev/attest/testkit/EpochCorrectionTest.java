@@ -1,6 +1,5 @@
 package dev.attest.testkit;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static dev.attest.testkit.Fixtures.TABLE;
@@ -29,6 +28,7 @@ import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer writes timestamps near 1970, and is then corrected. */
 class EpochCorrectionTest {

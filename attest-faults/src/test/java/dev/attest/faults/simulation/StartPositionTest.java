@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,15 +14,18 @@ import dev.attest.api.Topic;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.payments.InputFormats;
 import dev.attest.payments.Payments;
+import dev.attest.testkit.simulation.SimulatedTransaction;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** New applications and new inputs that start after their oldest records. */
 class StartPositionTest {
@@ -170,6 +174,103 @@ class StartPositionTest {
         sender.sendRounds(10, 0, 0);
         startPayments(StartPosition.atTimestamp(Instant.ofEpochMilli(sender.eventTimeMs)));
         assertThatThrownBy(() -> run.runFor(30_000)).hasStackTraceContaining("has a timestamp in the future");
+    }
+
+    private static ProducerRecord<byte[], byte[]> createPayment(String id, long timestampMs) {
+        String value = new TotalsOracle.Payment("merchant", id, 1, timestampMs).formatValue();
+        return new ProducerRecord<>(
+                PaymentSender.INPUT, 0, timestampMs, "merchant".getBytes(UTF_8), value.getBytes(UTF_8));
+    }
+
+    private void prepareRun(StartPosition start) {
+        run = new ChangingJobRun(
+                1,
+                Payments.createApplication(
+                        PaymentSender.INPUT,
+                        PaymentSender.OUTPUT,
+                        PaymentSender.WINDOW,
+                        Partitioner.ANY,
+                        false,
+                        InputFormats.PLAIN,
+                        start));
+    }
+
+    private SimulatedTransaction beginPayment(String id, long timestampMs) {
+        SimulatedTransaction transaction = run.cluster.beginTransaction();
+        transaction.append(createPayment(id, timestampMs));
+        return transaction;
+    }
+
+    private void assertOnlyResult(String id, String status) {
+        run.runFor(30_000);
+        assertThat(run.readValues(PaymentSender.OUTPUT, 0))
+                .singleElement()
+                .asString()
+                .contains(id, status);
+    }
+
+    @Test
+    void markersAndAbortedRecordsDoNotDecideTheStart() {
+        prepareRun(StartPosition.atTimestamp(Instant.ofEpochMilli(Workload.START_TIME_MS)));
+        beginPayment("first", Workload.START_TIME_MS - 3).commit();
+        run.runFor(1_000);
+        beginPayment("aborted", Workload.START_TIME_MS).abort();
+        SimulatedTransaction open = beginPayment("open", Workload.START_TIME_MS - 2);
+        run.cluster.append(createPayment("last", Workload.START_TIME_MS - 1));
+        run.cluster.append(createPayment("timely", Workload.START_TIME_MS));
+        run.startWorkers();
+        run.runFor(20_000);
+        open.commit();
+
+        assertOnlyResult("timely", "accepted");
+    }
+
+    /** Neither has a valid timestamp, so the window counts from that of the payment before them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void markerOrRecordFromTheFutureDoesNotShortenTheLookback(boolean isMarker) {
+        prepareRun(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        run.cluster.append(createPayment("expired", Workload.START_TIME_MS - 600_000));
+        if (isMarker) {
+            beginPayment("retried", Workload.START_TIME_MS).commit();
+        } else {
+            run.cluster.append(createPayment("retried", Workload.START_TIME_MS));
+            run.cluster.append(createPayment("future", 2 * Workload.START_TIME_MS));
+        }
+        run.runFor(1_000);
+        run.startWorkers();
+        run.runFor(30_000);
+        run.cluster.append(createPayment("retried", Workload.START_TIME_MS));
+
+        assertOnlyResult("retried", "duplicate");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1_800_000_000})
+    void idsWithInvalidTimestampsCount(long timestampMs) {
+        prepareRun(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        run.cluster.append(createPayment("retried", timestampMs));
+        run.cluster.append(createPayment("late", Workload.START_TIME_MS));
+        run.cluster.append(createPayment("corrected", run.scheduler.getEpochMs()));
+        run.startWorkers();
+        run.runFor(30_000);
+        run.cluster.append(createPayment("retried", run.scheduler.getEpochMs()));
+
+        assertOnlyResult("retried", "duplicate");
+    }
+
+    @Test
+    void invalidTimestampsDoNotShowThatDeletedRecordsHaveExpired() {
+        prepareRun(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        run.cluster.append(createPayment("deleted", 1));
+        run.cluster.append(createPayment("retained", 2));
+        run.cluster.append(createPayment("corrected", run.scheduler.getEpochMs()));
+        run.environment.getPartition(PaymentSender.INPUT, 0).deleteBefore(1);
+        run.startWorkers();
+
+        assertThatThrownBy(() -> run.runFor(30_000))
+                .hasStackTraceContaining("has the timestamp 2")
+                .hasStackTraceContaining("--earlier-ids retained");
     }
 
     private static ApplicationBuilder defineCopier() {

@@ -228,12 +228,7 @@ public final class SimulatedLog implements Log {
         return connection.call(
                 new Route(Route.Kind.ADMIN, partition),
                 DELIVERY_TIMEOUT_MS,
-                createLeaderHandler(
-                        partition,
-                        leader -> leader.readUncommitted(leader.getOffsets().start()).stream()
-                                .filter(record -> record.timestamp() >= timestampMs)
-                                .mapToLong(record -> record.offset())
-                                .findFirst()));
+                createLeaderHandler(partition, leader -> leader.findOffsetForTime(timestampMs)));
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -158,6 +159,18 @@ public final class SimulatedPartition {
     /** Returns what a {@code read_uncommitted} reader sees from {@code offset} on. */
     public List<ConsumerRecord<byte[], byte[]>> readUncommitted(long offset) {
         return listRecords(offset, Long.MAX_VALUE, entry -> true);
+    }
+
+    /** As in Kafka, aborted records match too, and so do markers, with the time of their append. */
+    OptionalLong findOffsetForTime(long timestampMs) {
+        long epochOffsetMs = scheduler.getEpochMs() - scheduler.getMonotonicMs();
+        return entries.subList(findIndex(getOffsets().start()), entries.size()).stream()
+                .filter(entry -> timestampMs
+                        <= (entry.record() == null
+                                ? entry.appendTimeMs() + epochOffsetMs
+                                : entry.record().timestamp()))
+                .mapToLong(Entry::offset)
+                .findFirst();
     }
 
     private List<ConsumerRecord<byte[], byte[]>> listRecords(long offset, long limitOffset, Predicate<Entry> isListed) {
