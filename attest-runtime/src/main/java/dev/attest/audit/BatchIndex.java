@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ final class BatchIndex {
 
     private final EvidenceReader reader;
     private final TopicPartition partition;
+    private final LongPredicate producerFilter;
     private final BiConsumer<BatchPage, BatchHeader> listener;
     private final Map<Long, NavigableMap<Long, BatchHeader>> batchesByProducerId = new HashMap<>();
 
@@ -43,14 +45,24 @@ final class BatchIndex {
 
     private @Nullable CompletableFuture<Long> endOffset;
 
-    BatchIndex(EvidenceReader reader, TopicPartition partition) {
-        this(reader, partition, (page, batch) -> {});
+    /** Keeps only the batches of {@code producerId}, so its size does not depend on the distance that a search passes. */
+    BatchIndex(EvidenceReader reader, TopicPartition partition, long producerId) {
+        this(reader, partition, id -> id == producerId, (page, batch) -> {});
     }
 
-    /** {@code listener} receives every batch at least once. */
+    /** Keeps the batches of all producers, so the caller must limit its reads. {@code listener} receives every batch at least once. */
     BatchIndex(EvidenceReader reader, TopicPartition partition, BiConsumer<BatchPage, BatchHeader> listener) {
+        this(reader, partition, id -> true, listener);
+    }
+
+    private BatchIndex(
+            EvidenceReader reader,
+            TopicPartition partition,
+            LongPredicate producerFilter,
+            BiConsumer<BatchPage, BatchHeader> listener) {
         this.reader = reader;
         this.partition = partition;
+        this.producerFilter = producerFilter;
         this.listener = listener;
     }
 
@@ -99,7 +111,7 @@ final class BatchIndex {
                 addGap(Math.min(expectedOffset, batch.baseOffset() - 1), batch.baseOffset());
             }
             expectedOffset = batch.lastOffset() + 1;
-            if (batch.kind() != BatchHeader.Kind.PLAIN) {
+            if (batch.kind() != BatchHeader.Kind.PLAIN && producerFilter.test(batch.producerId())) {
                 getBatches(batch.producerId()).put(batch.baseOffset(), batch);
             }
             listener.accept(page, batch);
@@ -128,6 +140,18 @@ final class BatchIndex {
                 .thenCompose(end -> readUntil(
                         searchOffset, (position, highWatermark) -> position >= end || hasEnded(id, searchOffset)))
                 .thenApply(done -> getTrace(id, searchOffset));
+    }
+
+    /** Gives whether a batch or the marker of the transaction, or the end of the partition, follows {@code searchOffset} within {@code maxDistance}. */
+    CompletableFuture<Boolean> isWithinDistance(TransactionId id, long searchOffset, long maxDistance) {
+        BooleanSupplier isFound =
+                () -> hasEnded(id, searchOffset) || getTrace(id, searchOffset).isOpen();
+        return readUntil(
+                        searchOffset,
+                        (position, highWatermark) -> position >= highWatermark
+                                || position - searchOffset > maxDistance
+                                || isFound.getAsBoolean())
+                .thenApply(done -> isFound.getAsBoolean() || findReadEnd(searchOffset) - searchOffset <= maxDistance);
     }
 
     CompletableFuture<Long> findEndOffset() {

@@ -28,7 +28,10 @@ public record HangingTransaction(TopicPartition partition, long startOffset, Tra
                         : suspect.get()
                                 .isWrittenBySession(reader, isChangelog, producerIds)
                                 .thenCompose(isSession -> isSession
-                                        ? new BatchIndex(reader, partition)
+                                        ? new BatchIndex(
+                                                        reader,
+                                                        partition,
+                                                        suspect.get().id.producerId())
                                                 .hasLostMarker(suspect.get().id, suspect.get().startOffset)
                                         : completedFuture(false))
                                 .thenApply(isHanging -> isHanging ? suspect : Optional.empty()));

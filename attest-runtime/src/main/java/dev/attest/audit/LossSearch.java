@@ -39,7 +39,7 @@ final class LossSearch {
     private final TaskHistory history;
     private final TopicPartition partition;
     private final UUID topicId;
-    private final BatchIndex output;
+    private final Map<Long, BatchIndex> outputsByProducerId = new HashMap<>();
     private final long logStart;
     private final boolean requiresProof;
     private final boolean restoresMarkers;
@@ -86,7 +86,6 @@ final class LossSearch {
         this.topicId = topicId;
         this.logStart = logStart;
         this.requiresProof = requiresProof;
-        output = new BatchIndex(history.reader, partition);
     }
 
     /** {@code spans} are in changelog order. It restores the lost marker of a transaction that has all its records. */
@@ -297,7 +296,9 @@ final class LossSearch {
     /** If it restores markers, it gives an open trace only if the partition lacks some of the transaction's records, of any task. */
     private CompletableFuture<Trace> findDecidedTrace(TransactionId id, OutputIndex.Range range) {
         EvidenceReader reader = history.reader;
-        return output.waitForMarker(id, range.searchOffset(), reader.getNowMs() + MARKER_TIMEOUT_MS)
+        return outputsByProducerId
+                .computeIfAbsent(id.producerId(), producerId -> new BatchIndex(reader, partition, producerId))
+                .waitForMarker(id, range.searchOffset(), reader.getNowMs() + MARKER_TIMEOUT_MS)
                 .thenCompose(trace -> {
                     if (!restoresMarkers || !lacksOnlyMarker(trace, range)) {
                         return completedFuture(trace);

@@ -84,11 +84,14 @@ final class MarkerComparison {
         if (topic == null || topic.getPartitionCount() <= partition.partition()) {
             return indexed == null ? completedFuture(null) : addUnknownOutcome(indexed, -1);
         }
-        BatchIndex output = new BatchIndex(history.reader, partition);
+        BatchIndex output = indexed != null
+                ? new BatchIndex(history.reader, partition, transaction.id.producerId())
+                : new BatchIndex(history.reader, partition, (page, batch) -> {});
         return (indexed != null ? completedFuture(indexed) : findUnindexedRange(output, partition, 8))
                 .thenCompose(range -> range.recordCount() == 0
                         ? completedFuture(null)
-                        : output.waitForMarker(transaction.id, range.searchOffset(), Long.MAX_VALUE)
+                        : SearchStart.findOffset(history, transaction, range, topic.id(), output)
+                                .thenCompose(offset -> output.waitForMarker(transaction.id, offset, Long.MAX_VALUE))
                                 .thenCompose(trace -> addTrace(output, range, trace, topic.id())));
     }
 

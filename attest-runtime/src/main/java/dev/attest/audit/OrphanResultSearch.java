@@ -72,7 +72,7 @@ record OrphanResultSearch(OrphanScope scope, NamedResultSearch named, TopicParti
         return scope.mayBeSessionProducer(batch.producerId())
                 .thenCompose(isSession -> !isSession
                         ? completedFuture(null)
-                        : new BatchIndex(scope.history().reader, output)
+                        : new BatchIndex(scope.history().reader, output, batch.producerId())
                                 .waitForMarker(batch.getTransactionId(), batch.baseOffset(), Long.MAX_VALUE)
                                 .thenAccept(trace -> {
                                     if (!trace.batches().isEmpty() && !trace.isAborted()) {

@@ -7,6 +7,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.log.OutputIndex;
 import dev.attest.recovery.CompleteTransaction;
 import dev.attest.recovery.DamagedLog;
 import dev.attest.recovery.Reseed;
@@ -62,6 +63,46 @@ class TornTransactionTest extends LoadedFleetTestBase {
         tearTransaction(true, isRepairAbortedInChangelog);
 
         assertOneResultPerInput();
+    }
+
+    /** A writer's first index names offset 0. With one task the output is exclusive, and with two it is shared. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void searchForAnAbortedFirstCommitSkipsEarlierOutput(int count) {
+        taskCount = count;
+        startWorkers(1, 0, taskCount, 5_000);
+        producer.stop();
+        for (int index = 0; index < 100_000; index++) {
+            environment
+                    .cluster()
+                    .append(new ProducerRecord<>(getOutput().getName().topic(), 0, null, new byte[1]));
+        }
+        producer.start(300);
+        runFor(RECOVERY_DURATION_MS);
+        producer.stop();
+        runFor(2_000);
+        fleet.crashAll(false);
+        runFor(RECOVERY_DURATION_MS);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        long changelogEnd = changelog.getOffsets().end();
+        producer.appendTo(0);
+        assertThat(scheduler.runUntil(
+                        () -> changelog.readUncommitted(changelogEnd).stream()
+                                .anyMatch(record ->
+                                        OutputIndex.decodeRecord(changelog.getName(), record.key(), record.value())
+                                                != null),
+                        2_000))
+                .isTrue();
+        fleet.crashAll(false);
+        environment.cluster().getTransactionLog().moveCoordinator();
+        long readCount = getOutput().getBatchReadCount();
+
+        assertOneResultPerInput();
+
+        assertThat(getOutput().getBatchReadCount() - readCount)
+                .as("pages of the output")
+                .isLessThan(100);
     }
 
     @Test
