@@ -82,43 +82,4 @@ public final class ErasureSteps {
                 + tasks.stream().limit(5).toList()
                 + ". A task must be running, reach the end that its input had, and write to its snapshot store";
     }
-
-    /** Copies the tombstones of {@code store} to the control topic. It must precede the resume of a restored task. */
-    public static void restoreTombstones(RecoveryEnvironment environment, ObjectStore store, List<StoredTask> tasks)
-            throws IOException {
-        Topics topics = Topics.createInternal(environment.getApplicationId());
-        Map<Integer, Optional<StoredSnapshot>> latest = new HashMap<>();
-        List<ControlRecord> records = new ArrayList<>();
-        for (StoredErasure erasure : StoredErasure.readAll(store, topics.applicationId())) {
-            if (!latest.containsKey(erasure.partition())) {
-                latest.put(erasure.partition(), findLatest(tasks, erasure.partition()));
-            }
-            if (Objects.requireNonNull(latest.get(erasure.partition()))
-                    .map(erasure::belongsTo)
-                    .orElse(true)) {
-                records.add(new ControlRecord.CommittedErasure(erasure.partition(), erasure.tombstone()));
-            }
-        }
-        if (records.isEmpty()) {
-            return;
-        }
-        try (Log log = environment.connectForWriting(topics)) {
-            ControlWriter writer = new ControlWriter(log, topics.getControl());
-            for (CompletableFuture<Long> append :
-                    records.stream().map(writer::append).toList()) {
-                var unused = environment.getScheduling().waitForResult("an append to the control topic", append);
-            }
-        }
-    }
-
-    private static Optional<StoredSnapshot> findLatest(List<StoredTask> tasks, int partition) throws IOException {
-        List<StoredSnapshot> snapshots = new ArrayList<>();
-        for (StoredTask task : tasks) {
-            if (task.partition() == partition) {
-                task.findLatest().ifPresent(snapshots::add);
-            }
-        }
-        return snapshots.stream()
-                .max(Comparator.comparingLong(snapshot -> snapshot.entry().timeMs()));
-    }
 }

@@ -1,5 +1,7 @@
 package dev.attest.backup;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.RefusalException;
@@ -53,6 +55,7 @@ public final class Restoration {
     private final Recovery recovery;
     private final URI storeUri;
     private final ObjectStore store;
+    private @Nullable UUID changelogId;
     private long nextSignalMs = Long.MIN_VALUE;
     private boolean hasReportedSignalFailure;
 
@@ -62,6 +65,11 @@ public final class Restoration {
         this.recovery = recovery;
         this.store = store;
         scheduling = environment.getScheduling();
+    }
+
+    /** See {@link SnapshotSource#changelogId}. */
+    public void setChangelogId(@Nullable UUID value) {
+        changelogId = value;
     }
 
     /** Returns the application's tasks in the store, or throws {@link RefusalException} if none has a snapshot. */
@@ -142,8 +150,7 @@ public final class Restoration {
             throws IOException {
         long deadlineMs = scheduling.getNowMs() + timeout.toMillis();
         for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-            SnapshotSource source = new SnapshotSource(storeUri, store, listStoredTasks());
-            ErasureSteps.restoreTombstones(environment, store, source.tasks());
+            SnapshotSource source = new SnapshotSource(storeUri, store, listStoredTasks(), changelogId);
             recovery.restoreMirroredTasks(source, isSourceStopped);
             recovery.restoreTasks(source, scratchDirectory);
             if (waitForTasks(statusSource, deadlineMs)) {

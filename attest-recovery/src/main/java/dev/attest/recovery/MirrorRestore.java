@@ -1,5 +1,8 @@
 package dev.attest.recovery;
 
+import dev.attest.store.InputProgress;
+import java.io.UncheckedIOException;
+import dev.attest.snapshot.StoredChangelog;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirrorRestore {
     private static final String HALT_REASON = "a failover to this cluster has not ended. Run 'attest restore' again";
+    private static final String RESET_ADVICE = "Stop the workers, run 'attest reset', and start each with --await-cutover."
+            + " Mirror none of the application's own topics";
     private static final long POLL_INTERVAL_MS = 200;
     private static final long WORKER_TIMEOUT_MS = 90_000;
 
@@ -38,8 +43,7 @@ final class MirrorRestore {
     private final SnapshotSource source;
     private final boolean isSourceStopped;
     private final boolean isMirrorFirst;
-    private final UUID changelogId;
-    private final Map<Integer, List<StoredTask>> storedByTask;
+    private final SnapshotLineage lineage;
     private @Nullable Set<Long> mirrorIds;
 
     MirrorRestore(DamagedLog log, SnapshotSource source, boolean isSourceStopped, boolean isMirrorFirst) {
@@ -47,11 +51,11 @@ final class MirrorRestore {
         this.log = log;
         this.source = source;
         this.isSourceStopped = isSourceStopped;
-        changelogId = log.getTopicId(log.getTopics().getChangelog());
-        storedByTask = source.tasks().stream().collect(Collectors.groupingBy(StoredTask::partition));
+        lineage = new SnapshotLineage(log, source);
     }
 
     void planTasks() {
+        UUID changelogId = log.getTopicId(log.getTopics().getChangelog());
         if (source.tasks().stream().allMatch(task -> task.changelogId().equals(changelogId))) {
             return;
         }
@@ -65,6 +69,7 @@ final class MirrorRestore {
                 .flatMap(Optional::stream)
                 .toList();
         if (tasks.isEmpty()) {
+            checkForeignHeads();
             return;
         }
         Repin.requirePinned(log);
@@ -78,6 +83,7 @@ final class MirrorRestore {
                     task.getSnapshot().entry().manifestSha256());
             task.listLosses().forEach(loss -> log.addLoss(loss, /* isAccepted= */ false));
         }
+        lineage.addStaleStoreLoss();
         List<UUID> sourceIds = tasks.stream()
                 .map(task -> task.getSnapshot().task().changelogId())
                 .distinct()
@@ -85,7 +91,7 @@ final class MirrorRestore {
         log.addStep(
                 "record in the store that this cluster takes over from " + sourceIds,
                 () -> sourceIds.forEach(this::writeTakeover));
-        SnapshotRestore.markReplacedChangelogs(log, source.tasks());
+        lineage.addSteps(tasks.stream().map(MirroredTask::getPartition).toList());
         log.addStep("halt " + tasks.size() + " waiting task(s)", () -> haltTasks(tasks));
         log.addStep(
                 "commit their snapshots and input positions",
@@ -97,10 +103,20 @@ final class MirrorRestore {
         log.addStep("clear their halts", () -> ParallelTasks.runEach(log, tasks, MirrorRestore::releaseTask));
     }
 
+    /** No task waits, so the snapshots of another cluster are another environment's, or the operator has made a mistake. */
+    private void checkForeignHeads() {
+        List<StoredChangelog> heads = lineage.listForeignHeads();
+        if (!heads.isEmpty() && isSourceStopped && !lineage.hasFailedOver()) {
+            throw new RefusalException("the tasks have already read input or imports on this cluster. " + RESET_ADVICE);
+        }
+        heads.forEach(head -> log.printLine("Ignoring changelog " + head
+                + ", from which this application does not descend. A failover needs workers that wait with --await-cutover"));
+    }
+
     /** Returns nothing for a task that has its state, or that a restore in place handles. */
     private Optional<MirroredTask> planTask(DamagedLog own, int task) {
         List<StoredSnapshot> snapshots =
-                SnapshotCopies.readLatestChangelog(own, storedByTask.getOrDefault(task, List.of()));
+                SnapshotCopies.readLatestChangelog(own, lineage.listStoredTasks(task));
         boolean isForeign = !snapshots.isEmpty()
                 && !snapshots
                         .get(0)
@@ -121,15 +137,17 @@ final class MirrorRestore {
                 && !(isForeign && (last == null || isUnloadable))) {
             if (isForeign && !isReplaced && cause == null) {
                 throw new RefusalException(
-                        "task " + task + " has already read input or imports on this cluster. Stop the workers, run"
-                                + " 'attest reset', and start each with --await-cutover. Mirror none of the application's own topics");
+                        "task " + task + " has already read input or imports on this cluster. " + RESET_ADVICE);
             }
             return Optional.empty();
+        }
+        if (snapshots.isEmpty()) {
+            lineage.requireDecided(task);
         }
         if (!isSourceStopped) {
             throw new RefusalException(
                     "this is a failover from another cluster's snapshots. Stop that cluster's workers and the mirror, and"
-                            + " state that with --source-stopped. Otherwise both clusters write results");
+                            + " state that with --source-stopped. Otherwise both clusters write results." + lineage.describeChoice());
         }
         InputWriters writers = new InputWriters(own, findMirrorIds(own), isMirrorFirst);
         return Optional.of(MirroredTask.planTask(
@@ -137,11 +155,23 @@ final class MirrorRestore {
                         snapshots.stream()
                                 .map(snapshot -> new MirroredSnapshot(own, snapshot, writers))
                                 .toList(),
+                        snapshot -> findLatestProgress(snapshot.task()),
                         // The workers verify what they load, in parallel.
                         snapshot -> !isUnloadable || SnapshotCopies.hasIntactObjects(own, snapshot))
                 .orElseThrow(() -> new RefusalException(
                         "task " + task + " has no intact snapshot from after the start of its input. Check --from"
                                 + " with 'attest snapshot verify'")));
+    }
+
+    /** Returns the last progress of a task on the other cluster that the store shows, or nothing if that is unreadable. */
+    private Optional<InputProgress> findLatestProgress(StoredTask task) {
+        try {
+            return lineage.hasSuccessor(task.changelogId())
+                    ? Optional.empty()
+                    : task.findLatestCommit().map(CommitHeader::progress);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The threads that plan the tasks share one lookup. */
@@ -153,7 +183,7 @@ final class MirrorRestore {
     }
 
     /** A task's first commit shows whether it waits. */
-    private static @Nullable CommitHeader waitForWorker(DamagedLog own, int task) {
+    static @Nullable CommitHeader waitForWorker(DamagedLog own, int task) {
         long deadlineMs = own.getScheduling().getNowMs() + WORKER_TIMEOUT_MS;
         CommitHeader last;
         while ((last = own.findLastCommit(task)) == null && own.findCause(task) == null) {
@@ -167,7 +197,7 @@ final class MirrorRestore {
         return last;
     }
 
-    private static boolean isWaiting(@Nullable CommitHeader last) {
+    static boolean isWaiting(@Nullable CommitHeader last) {
         return last != null && InputPhase.isAwaitingInput(last.progress());
     }
 

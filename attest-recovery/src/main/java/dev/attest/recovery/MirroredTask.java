@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import java.util.function.Function;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.execution.ReplayExpectation;
@@ -45,10 +46,11 @@ final class MirroredTask {
      * Selects the newest of {@code snapshots} that the mirror has reached in every topic. Blocks.
      *
      * @param snapshots of one changelog, newest first. At least one {@link MirroredSnapshot#isLive is live}
+     * @param latestProgress gives the last progress of a snapshot's task that the store shows, even in an incomplete snapshot
      * @param isIntact reads a snapshot's objects if that is due
      */
     static Optional<MirroredTask> planTask(
-            DamagedLog log, List<MirroredSnapshot> snapshots, Predicate<StoredSnapshot> isIntact) {
+            DamagedLog log, List<MirroredSnapshot> snapshots, Function<StoredSnapshot, Optional<InputProgress>> latestProgress, Predicate<StoredSnapshot> isIntact) {
         List<MirroredSnapshot> live =
                 snapshots.stream().filter(MirroredSnapshot::isLive).toList();
         List<MirroredSnapshot> oldestFirst = new ArrayList<>(live);
@@ -71,17 +73,17 @@ final class MirroredTask {
                                 : live)
                         .stream().filter(hasInputs.and(isUsable)).findFirst())
                 .or(() -> live.stream().filter(isUsable).findFirst())
-                .map(selected -> new MirroredTask(log, selected, snapshots.get(0), outputs));
+                .map(selected -> new MirroredTask(log, selected, latestProgress.apply(selected.getSnapshot()), outputs));
     }
 
     private MirroredTask(
-            DamagedLog log, MirroredSnapshot selected, MirroredSnapshot newest, List<TopicPartition> outputs) {
+            DamagedLog log, MirroredSnapshot selected, Optional<InputProgress> newest, List<TopicPartition> outputs) {
         snapshot = selected.getSnapshot();
         partition = snapshot.task().partition();
         managedInputs = selected.listManagedInputs();
         inputRanges = selected.listInputRanges();
         isLocated = selected.isLocated(selected.listInputs());
-        checkImports(log, selected.getProgress(), newest.getProgress());
+        checkImports(log, selected.getProgress(), newest);
         if (!isLocated) {
             addLoss(
                     Loss.Kind.UNVERIFIED_RESULTS,
@@ -124,13 +126,19 @@ final class MirroredTask {
         }
     }
 
-    private void checkImports(DamagedLog log, InputProgress selected, InputProgress newest) {
+    private void checkImports(DamagedLog log, InputProgress selected, Optional<InputProgress> newest) {
         for (TopicPartition input : managedInputs) {
-            if (FormerPositions.getOffset(newest, input.topic()) > FormerPositions.getOffset(selected, input.topic())) {
+            if (newest.isEmpty()) {
+                addLoss(
+                        Loss.Kind.MISSING_IMPORTS,
+                        "the store lacks a later snapshot than " + snapshot.entry().number()
+                                + ", which can have further records of " + input + ". Import any such rows again");
+            } else if (FormerPositions.getOffset(newest.get(), input.topic())
+                    > FormerPositions.getOffset(selected, input.topic())) {
                 addLoss(
                         Loss.Kind.MISSING_IMPORTS,
                         "only a later snapshot than " + snapshot.entry().number() + " has the last records of " + input
-                                + ", and the mirror has not reached it. Import those rows again");
+                                + ", and it is incomplete or the mirror has not reached it. Import those rows again");
             }
         }
         TaskImports imports = TaskImports.findImports(log, partition, InputProgress.INITIAL);

@@ -159,15 +159,13 @@ public final class Recovery {
         runOnHalted(this::isSelected, CompleteTransaction::repairTears);
         if (!halted.isEmpty()) {
             // A plan is created again after its fence, and the selection reads every object.
-            Map<DamagedLog, CopySource> sources = new HashMap<>();
-            runOnHalted(
-                    this::isSelected,
-                    (log, tasks) -> Reseed.writeBackups(
-                            log,
-                            tasks,
-                            sources.computeIfAbsent(log, absent -> new SnapshotCopies(log, source, scratchDirectory)),
-                            policy));
-            runDefaultAction(log -> SnapshotRestore.markReplacedChangelogs(log, source.tasks()));
+            Map<DamagedLog, SnapshotCopies> sources = new HashMap<>();
+            runOnHalted(this::isSelected, (log, tasks) -> {
+                SnapshotCopies copies =
+                        sources.computeIfAbsent(log, absent -> new SnapshotCopies(log, source, scratchDirectory));
+                copies.getLineage().addSteps(tasks);
+                Reseed.writeBackups(log, tasks, copies, policy);
+            });
         }
         resumeTasks();
     }

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import java.util.stream.IntStream;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.plan.RefusalException;
 import dev.attest.snapshot.SnapshotDamageException;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The snapshot of each task that a restore starts from: the latest intact one that is not ahead of its results. */
 final class SnapshotCopies implements CopySource {
     private final DamagedLog log;
-    private final Map<Integer, List<StoredTask>> storedByTask;
+    private final SnapshotLineage lineage;
     private final URI storeUri;
     private final Path scratchDirectory;
     private final Map<Integer, Optional<StoredSnapshot>> selected = new HashMap<>();
@@ -37,12 +38,19 @@ final class SnapshotCopies implements CopySource {
         storeUri = source.uri();
         this.log = log;
         this.scratchDirectory = scratchDirectory;
-        storedByTask = source.tasks().stream().collect(Collectors.groupingBy(StoredTask::partition));
+        lineage = new SnapshotLineage(log, source);
+    }
+
+    SnapshotLineage getLineage() {
+        return lineage;
     }
 
     @Override
     public List<Integer> listTasks() {
-        return storedByTask.keySet().stream().sorted().toList();
+        return IntStream.range(0, log.getSource().getPartitionCount())
+                .filter(task -> !lineage.listStoredTasks(task).isEmpty())
+                .boxed()
+                .toList();
     }
 
     @Override
@@ -59,30 +67,16 @@ final class SnapshotCopies implements CopySource {
                 .orElse(null);
     }
 
-    /** Returns the newest first. */
-    private static List<StoredTask> orderChangelogs(DamagedLog log, List<StoredTask> changelogs) throws IOException {
-        List<StoredSnapshot> latest = new ArrayList<>();
-        for (StoredTask stored : changelogs) {
-            Optional<StoredSnapshot> snapshot = stored.findLatest();
-            snapshot.ifPresent(latest::add);
-            if (snapshot.isEmpty()) {
-                // Prints why each snapshot is damaged.
-                var unused = readSnapshots(log, stored);
-            }
-        }
-        return StoredSnapshot.orderChangelogs(latest).stream()
-                .map(StoredSnapshot::task)
-                .toList();
-    }
-
     private Optional<StoredSnapshot> selectSnapshot(int task) {
         try {
-            for (StoredTask stored : orderChangelogs(log, storedByTask.getOrDefault(task, List.of()))) {
+            for (StoredTask stored : lineage.listStoredTasks(task)) {
                 Optional<StoredSnapshot> latest = findLatest(stored);
                 if (latest.isPresent()) {
+                    lineage.requireNoTakeover(stored.changelogId());
                     return latest;
                 }
             }
+            lineage.requireDecided(task);
             return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -110,18 +104,19 @@ final class SnapshotCopies implements CopySource {
         return Optional.ofNullable(aheadOfResults);
     }
 
-    /** Returns the readable snapshots of the newest of one task's {@code changelogs}, newest first. */
+    /** Returns the readable snapshots of the first of one task's {@code changelogs} that has any, newest first. */
     static List<StoredSnapshot> readLatestChangelog(DamagedLog log, List<StoredTask> changelogs) {
-        List<StoredSnapshot> snapshots = new ArrayList<>();
         try {
-            for (StoredTask stored :
-                    orderChangelogs(log, changelogs).stream().limit(1).toList()) {
-                snapshots.addAll(readSnapshots(log, stored));
+            for (StoredTask stored : changelogs) {
+                List<StoredSnapshot> snapshots = readSnapshots(log, stored);
+                if (!snapshots.isEmpty()) {
+                    return snapshots;
+                }
             }
+            return List.of();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return snapshots;
     }
 
     private static List<StoredSnapshot> readSnapshots(DamagedLog log, StoredTask stored) throws IOException {
@@ -160,7 +155,7 @@ final class SnapshotCopies implements CopySource {
         if (!clusterId.equals(log.getDescription().clusterId())) {
             throw new RefusalException("the snapshots in "
                     + snapshot.task().objects().prefix() + " are from the Kafka cluster " + clusterId
-                    + ". A failover needs workers that wait with --await-cutover (docs/regions.md)");
+                    + ". A failover needs workers that wait with --await-cutover (docs/regions.md)." + lineage.describeChoice());
         }
     }
 

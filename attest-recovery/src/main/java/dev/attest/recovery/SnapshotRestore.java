@@ -47,17 +47,4 @@ public final class SnapshotRestore {
             }
         }
     }
-
-    /** Lets the workers set aside their copies of the changelogs of {@code stored}, once a task is no longer halted. */
-    static void markReplacedChangelogs(DamagedLog log, List<StoredTask> stored) {
-        UUID currentId = log.getTopicId(log.getTopics().getChangelog());
-        stored.stream()
-                .map(StoredTask::changelogId)
-                .distinct()
-                .filter(id -> !id.equals(currentId)
-                        && !log.getControl().getReplacedChangelogs().contains(id))
-                .forEach(id -> log.addAppend(
-                        "let the workers set aside their copies of the former changelog " + id,
-                        new ControlRecord.ReplacedChangelog(id)));
-    }
 }

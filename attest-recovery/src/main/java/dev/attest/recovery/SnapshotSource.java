@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.snapshot.StoredTask;
 import java.net.URI;
@@ -10,5 +12,6 @@ import java.util.List;
  *
  * @param uri where the workers find it, unless their own store has the same objects
  * @param tasks those of the application
+ * @param changelogId the operator's choice of the application's last changelog, or null
  */
-public record SnapshotSource(URI uri, ObjectStore store, List<StoredTask> tasks) {}
+public record SnapshotSource(URI uri, ObjectStore store, List<StoredTask> tasks, @Nullable UUID changelogId) {}

@@ -49,16 +49,21 @@ public final class SnapshotPrefetch implements AutoCloseable {
 
     private Optional<StoredSnapshot> findLatest(String applicationId, TaskIdentity task) throws IOException {
         URI uri = Objects.requireNonNull(service.getSettings().store());
-        List<StoredSnapshot> latest = new ArrayList<>();
+        List<StoredTask> stored = new ArrayList<>();
         for (UUID changelogId : new ChangelogIndex(service.getStore(uri), applicationId).listChangelogs()) {
             TaskObjects objects = service.openTask(uri, applicationId, changelogId, task.partition());
-            new StoredTask(applicationId, changelogId, task.partition(), objects, objects.listObjects())
-                    .findLatest()
-                    .filter(snapshot ->
-                            !snapshot.checkpoint().identity().clusterId().equals(task.clusterId()))
-                    .ifPresent(latest::add);
+            stored.add(new StoredTask(applicationId, changelogId, task.partition(), objects, objects.listObjects()));
         }
-        return StoredSnapshot.orderChangelogs(latest).stream().findFirst();
+        if (stored.size() > 1) {
+            List<StoredChangelog> heads = StoredChangelog.listHeads(StoredChangelog.readAll(stored));
+            if (heads.size() > 1) {
+                throw new IOException("the store has the unrelated changelogs " + heads + ", so a failover needs"
+                        + " 'attest restore --changelog'. Give each environment its own store, and delete the objects of a former application");
+            }
+            stored.removeIf(candidate -> heads.stream().noneMatch(head -> head.id().equals(candidate.changelogId())));
+        }
+        Optional<StoredSnapshot> latest = stored.isEmpty() ? Optional.empty() : stored.get(0).findLatest();
+        return latest.filter(snapshot -> !snapshot.checkpoint().identity().clusterId().equals(task.clusterId()));
     }
 
     /**

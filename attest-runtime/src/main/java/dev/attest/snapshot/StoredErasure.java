@@ -57,12 +57,4 @@ public record StoredErasure(int partition, Erasure tombstone, UUID changelogId, 
         }
         return erasures;
     }
-
-    /** Returns whether this tombstone and {@code snapshot} are of one changelog, or of two that a restore connects. */
-    public boolean belongsTo(StoredSnapshot snapshot) {
-        UUID snapshotChangelog = snapshot.task().changelogId();
-        return changelogId.equals(snapshotChangelog)
-                || replacedChangelogs.contains(snapshotChangelog)
-                || snapshot.manifest().replacedChangelogs().contains(changelogId);
-    }
 }

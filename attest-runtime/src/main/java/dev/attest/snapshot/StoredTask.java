@@ -1,5 +1,6 @@
 package dev.attest.snapshot;
 
+import dev.attest.store.CommitHeader;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.snapshot.SnapshotManifest.StoredFile;
 import dev.attest.store.Evidence;
@@ -71,10 +72,48 @@ public record StoredTask(
 
     /** Reads a confirmed snapshot, and throws {@link SnapshotDamageException} unless the listing has all its files. */
     public StoredSnapshot readSnapshot(String confirmation) throws IOException {
-        Entry entry = objects.readConfirmation(confirmation);
+        StoredSnapshot snapshot = readManifest(objects.readConfirmation(confirmation));
+        objects.requireFiles(snapshot.manifest(), lengths);
+        return snapshot;
+    }
+
+    private StoredSnapshot readManifest(Entry entry) throws IOException {
         SnapshotManifest manifest = objects.readManifest(entry);
-        objects.requireFiles(manifest, lengths);
         return new StoredSnapshot(this, entry, manifest, TaskInspector.summarizeManifest(manifest.checkpoint()));
+    }
+
+    /** Returns the latest confirmed snapshot whose manifest is readable. Its files can be missing. */
+    Optional<StoredSnapshot> findLatestManifest() throws IOException {
+        for (String confirmation : listConfirmations()) {
+            try {
+                return Optional.of(readManifest(objects.readConfirmation(confirmation)));
+            } catch (SnapshotDamageException e) {
+                // A reader of this snapshot reports the damage.
+            }
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * Returns the last commit that a manifest describes, even an unconfirmed one or one without its files. Returns nothing if
+     * a later snapshot is confirmed, whose manifest is missing or damaged.
+     */
+    public Optional<CommitHeader> findLatestCommit() throws IOException {
+        long minNumber = listConfirmations().stream().mapToLong(StoredTask::parseNumber).max().orElse(0);
+        CommitHeader latest = null;
+        for (String name : lengths.keySet()) {
+            try {
+                if (ObjectKind.MANIFEST.matches(name) && parseNumber(name) >= minNumber) {
+                    CommitHeader commit = TaskInspector.summarizeManifest(objects.readManifest(name).checkpoint())
+                            .commit()
+                            .header();
+                    latest = latest == null || commit.sequence() > latest.sequence() ? commit : latest;
+                }
+            } catch (SnapshotDamageException e) {
+                // Only a confirmed snapshot must have a manifest.
+            }
+        }
+        return Optional.ofNullable(latest);
     }
 
     /** Returns the latest snapshot that {@link #readSnapshot} accepts. */

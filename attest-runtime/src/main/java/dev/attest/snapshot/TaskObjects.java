@@ -55,9 +55,16 @@ public record TaskObjects(ObjectStore store, String prefix) {
 
     /** Throws {@link SnapshotDamageException} unless the store has the manifest that {@code entry} names, written for this task. */
     public SnapshotManifest readManifest(Entry entry) throws IOException {
-        String name = ObjectKind.MANIFEST.formatName(entry);
+        return readManifest(ObjectKind.MANIFEST.formatName(entry));
+    }
+
+    /** The {@code name} of a manifest has its number and its hash. */
+    SnapshotManifest readManifest(String name) throws IOException {
         byte[] bytes = readObject(name);
-        requireHash(name, computeHash(new ByteArrayInputStream(bytes)), entry.manifestSha256());
+        requireHash(
+                name,
+                computeHash(new ByteArrayInputStream(bytes)),
+                name.substring(name.indexOf('-') + 1, name.lastIndexOf('.')));
         SnapshotManifest manifest = MANIFEST_CODEC.decode(bytes);
         if (!manifest.prefix().equals(prefix)) {
             throw new SnapshotDamageException(

@@ -1,5 +1,7 @@
 package dev.attest.cli.recover;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import dev.attest.backup.Restoration;
 import dev.attest.backup.Restoration.Condition;
 import dev.attest.backup.Restoration.TaskStatus;
@@ -39,6 +41,14 @@ public final class RestoreCommand implements Callable<Integer> {
     String storeUri = "";
 
     @Option(
+            names = "--changelog",
+            paramLabel = "ID",
+            description = "The application's last changelog, as 'attest snapshot list' shows it. Needed only if the store"
+                    + " has unrelated ones.")
+    @Nullable
+    UUID changelogId;
+
+    @Option(
             names = "--source-stopped",
             description = "For a failover: states that the other cluster's workers and the mirror have stopped.")
     boolean isSourceStopped;
@@ -74,6 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
             Recovery recovery = new Recovery(environment, Set.copyOf(acceptedHashes));
             recovery.setMirrorFirst(isMirrorFirst);
             Restoration restoration = new Restoration(environment, recovery, ObjectStores.parseUri(storeUri), store);
+            restoration.setChangelogId(changelogId);
             var unused = restoration.listStoredTasks();
             restoration.createTopics();
             requireNoSuccessor();

@@ -93,7 +93,7 @@ final class SimulatedBucket {
     }
 
     SnapshotSource createSource(List<StoredTask> tasks) {
-        return new SnapshotSource(URI.create("s3://bucket/"), connect(null), tasks);
+        return new SnapshotSource(URI.create("s3://bucket/"), connect(null), tasks, null);
     }
 
     SnapshotSource createSource() {

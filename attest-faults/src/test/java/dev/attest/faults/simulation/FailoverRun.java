@@ -121,12 +121,7 @@ final class FailoverRun {
 
     void waitForSnapshots(long timeoutMs) {
         Set<String> earlierKeys = Set.copyOf(bucket.objects.keySet());
-        String changelog = source.environment.getTopics().getChangelog();
-        String prefix = source.getCluster()
-                        .describeTopics(List.of(changelog))
-                        .topics()
-                        .get(changelog)
-                        .id() + "/";
+        String prefix = source.getChangelogId() + "/";
         runUntil(
                 () -> IntStream.range(0, source.getTaskCount())
                         .allMatch(task -> bucket.objects.keySet().stream()
@@ -135,6 +130,16 @@ final class FailoverRun {
                                         && !earlierKeys.contains(key))),
                 source,
                 timeoutMs);
+    }
+
+    /** Starts another environment with this application ID and store. Call it before {@link #startTarget}. */
+    Region startEnvironment() {
+        Region own = source;
+        Region other = new Region(template, workload);
+        source = other;
+        waitForSnapshots();
+        source = own;
+        return other;
     }
 
     /** Starts the workers of a new region, which wait. */

@@ -1,5 +1,7 @@
 package dev.attest.faults.simulation;
 
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.backup.Restoration;
@@ -35,6 +37,9 @@ final class Region {
     /** Whether the restore gets {@code --mirror-first}. */
     boolean isMirrorFirst;
 
+    /** The restore's {@code --changelog}. */
+    @Nullable UUID selectedChangelogId;
+
     private final History history;
     private final Map<Integer, List<Integer>> mirroredNumbersByTask = new HashMap<>();
 
@@ -53,6 +58,11 @@ final class Region {
 
     SimulatedCluster getCluster() {
         return environment.cluster();
+    }
+
+    UUID getChangelogId() {
+        String changelog = environment.getTopics().getChangelog();
+        return getCluster().describeTopics(List.of(changelog)).topics().get(changelog).id();
     }
 
     int getTaskCount() {
@@ -98,8 +108,9 @@ final class Region {
         return process.runCommand(acceptedHashes, recovery -> {
             recovery.setMirrorFirst(isMirrorFirst);
             try {
-                new Restoration(process, recovery, STORE, environment.bucket().connect(null))
-                        .restoreTasks(StateDisk.DIRECTORY, isSourceStopped, this::listStatuses, Duration.ofMinutes(5));
+                Restoration restoration = new Restoration(process, recovery, STORE, environment.bucket().connect(null));
+                restoration.setChangelogId(selectedChangelogId);
+                restoration.restoreTasks(StateDisk.DIRECTORY, isSourceStopped, this::listStatuses, Duration.ofMinutes(5));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

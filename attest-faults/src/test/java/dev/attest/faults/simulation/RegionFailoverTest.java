@@ -37,77 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Chosen states of a mirror, and mistakes of the operator, in a failover of the payments job. */
-class RegionFailoverTest {
-    private static final TopicPartition INPUT = new TopicPartition(Region.INPUT, 0);
-    private static final TopicPartition OUTPUT = new TopicPartition(Region.OUTPUT, 0);
-    private static final long NO_CRASH = Long.MAX_VALUE;
-
-    private final List<String> printedLines = new ArrayList<>();
-    private FailoverRun run;
-
-    private void startRegions(int taskCount) {
-        run = new FailoverRun(/* seed= */ 7, taskCount, taskCount);
-        run.recorder.addInvariant(event -> {
-            if (event instanceof Event.Noted noted && noted.name().equals(RecoverProcess.PRINTED_LINE)) {
-                printedLines.add(noted.detail());
-            }
-        });
-        run.startTarget();
-        run.waitForRunningTasks(run.target);
-    }
-
-    /** Gives the source more records than a tail has, a snapshot of them, and the target their copies. */
-    private void mirrorUpToSnapshot() {
-        startRegions(1);
-        run.sendPayments(run.source, 1_500);
-        takeSnapshot();
-        run.mirrorAll();
-    }
-
-    private void takeSnapshot() {
-        run.runUntil(run.source::hasAllResults, run.source);
-        run.waitForSnapshots();
-        run.waitForSnapshots();
-    }
-
-    private void processWithoutSnapshot(int paymentCount) {
-        run.bucket.setInterceptor((process, operation, key, call) -> {
-            if (operation == SimulatedBucket.Operation.PUT
-                    && run.source.fleet.listProcesses().contains(process)) {
-                throw new IOException("the store is read-only");
-            }
-            call.apply();
-        });
-        run.runFor(1_000);
-        run.sendPayments(run.source, paymentCount);
-        run.runUntil(run.source::hasAllResults, run.source);
-    }
-
-    private void restoreTasks(String... acceptedHashes) {
-        assertThat(run.target.runRestore(/* isSourceStopped= */ true, Set.of(acceptedHashes), NO_CRASH))
-                .isTrue();
-    }
-
-    private void failOver(String... acceptedHashes) {
-        run.stopSource();
-        restoreTasks(acceptedHashes);
-        run.bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
-        run.checkTarget();
-    }
-
-    private Plan expectPlan(Loss.Kind... kinds) {
-        run.stopSource();
-        Plan plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
-                .getPlan();
-        assertThat(plan.losses()).extracting(Loss::kind).containsExactlyInAnyOrder(kinds);
-        assertThat(run.bucket.objects.keySet()).noneMatch(key -> key.endsWith(".takeover"));
-        return plan;
-    }
-
-    private SimulatedPartition getPartition(Region region, TopicPartition partition) {
-        return region.getCluster().getPartition(partition);
-    }
-
+class RegionFailoverTest extends RegionTestBase {
     @ParameterizedTest
     @CsvSource({"100, 100, 100, 0", "100, 40, 40, 0", "40, 100, 40, 60", "0, 100, 0, 100", "100, 0, 0, 0"})
     void topicsLagIndependently(int inputCount, int resultCount, int replayCount, int importCount) {
@@ -434,10 +364,6 @@ class RegionFailoverTest {
         assertThat(printedLines).anyMatch(line -> line.contains("is damaged"));
     }
 
-    private void loseDisks(Region region) {
-        region.fleet.machines().forEach(machine -> machine.replaceDisk(StateDisk.createEmpty(1)));
-    }
-
     @Test
     void workersWithoutAStoreWriteTheStateToTheChangelog() {
         mirrorUpToSnapshot();
@@ -480,18 +406,6 @@ class RegionFailoverTest {
             processWithoutSnapshot(finalCount);
         }
         restoreTargetInPlace();
-    }
-
-    private void restoreTargetInPlace() {
-        run.target
-                .getCluster()
-                .createTopic(run.target.environment.getTopics().getChangelog(), run.target.getTaskCount(), 1 << 20);
-        run.target.stopWorkers();
-        loseDisks(run.target);
-        run.target.createProcess().runCommand(Set.of(), recovery -> recovery.pinTopics());
-        run.target.startWorkers();
-        restoreTasks();
-        run.checkTarget();
     }
 
     @Test

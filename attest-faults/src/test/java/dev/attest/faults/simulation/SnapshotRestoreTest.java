@@ -230,7 +230,7 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
 
     @ParameterizedTest
     @CsvSource({"true, 0", "true, 3", "false, 3"})
-    void replayRepeatsAnErasureAtItsPosition(boolean losesControl, int laterCount) throws IOException {
+    void replayRepeatsAnErasureAtItsPosition(boolean losesControl, int laterCount) {
         runUntilResultsFollowTheLastSnapshot();
         bucket.setInterceptor((process, operation, key, call) -> (key.contains("/erasures/")
                         ? SimulatedBucket.Interceptor.NONE
@@ -249,9 +249,6 @@ class SnapshotRestoreTest extends LoadedFleetTestBase {
             runCommand(Set.of(), Recovery::pinTopics);
         }
         startWorkersAgain();
-        if (losesControl) {
-            ErasureSteps.restoreTombstones(createCommand(), bucket.connect(null), bucket.listTasks());
-        }
 
         restoreTasks();
 

@@ -1,0 +1,285 @@
+package dev.attest.recovery;
+
+import dev.attest.control.ControlRecord;
+import dev.attest.objectstore.ObjectStore;
+import dev.attest.plan.Loss;
+import dev.attest.plan.RefusalException;
+import dev.attest.snapshot.StoredChangelog;
+import dev.attest.snapshot.StoredErasure;
+import dev.attest.snapshot.StoredTask;
+import dev.attest.store.SnapshotCatalog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The changelogs in a store that are this application's history: the current one and its predecessors. A restore uses the
+ * snapshots and the tombstones of no other one.
+ */
+final class SnapshotLineage {
+    private final DamagedLog log;
+    private final SnapshotSource source;
+    private final UUID currentId;
+    private final String clusterId;
+    private final Map<Integer, List<StoredTask>> storedByTask;
+    private final List<StoredChangelog> stored;
+
+    /** The predecessors that have snapshots, newest first. */
+    private final List<StoredChangelog> predecessors = new ArrayList<>();
+
+    /** Those of all predecessors, with or without snapshots. */
+    private final Set<UUID> predecessorIds = new TreeSet<>();
+
+    /** Whether the log does not name the newest predecessor, which can then have had successors without a snapshot. */
+    private boolean isInferred;
+
+    /** Whether the store has changelogs that can precede the oldest of {@link #predecessors}. */
+    private boolean isUndecided;
+
+    /** Blocks. */
+    SnapshotLineage(DamagedLog log, SnapshotSource source) {
+        this.log = log;
+        this.source = source;
+        currentId = log.getTopicId(log.getTopics().getChangelog());
+        clusterId = log.getDescription().clusterId();
+        storedByTask = source.tasks().stream().collect(Collectors.groupingBy(StoredTask::partition));
+        try {
+            stored = StoredChangelog.readAll(source.tasks());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        selectPredecessors();
+    }
+
+    private void selectPredecessors() {
+        Set<UUID> formerIds = listFormerIds();
+        Set<UUID> knownIds = new TreeSet<>(formerIds);
+        knownIds.addAll(log.getControl().getReplacedChangelogs());
+        filterStored(changelog -> changelog.id().equals(currentId))
+                .forEach(current -> knownIds.addAll(current.predecessorIds()));
+        List<StoredChangelog> others = filterStored(changelog -> !changelog.id().equals(currentId));
+        UUID selectedId = source.changelogId();
+        if (selectedId != null && !selectedId.equals(currentId)) {
+            List<StoredChangelog> selected = filterStored(changelog -> changelog.id().equals(selectedId));
+            if (selected.isEmpty()) {
+                throw new RefusalException("--changelog " + selectedId + " has no snapshot. The store has " + stored);
+            }
+            isInferred = !knownIds.contains(selectedId);
+            addPredecessors(selected);
+        } else if (!knownIds.isEmpty()) {
+            addPredecessors(filterStored(changelog -> knownIds.contains(changelog.id())));
+            isUndecided |= predecessors.isEmpty() && !others.isEmpty() && others.size() == stored.size();
+        } else if (selectedId == null && !others.isEmpty()) {
+            inferPredecessors(others);
+        }
+        predecessorIds.addAll(knownIds);
+        predecessors.forEach(changelog -> predecessorIds.addAll(changelog.predecessorIds()));
+        // A restore of release 0.4.0 has recorded every changelog in the store as a predecessor.
+        stored.forEach(changelog -> predecessorIds.remove(changelog.id()));
+        predecessors.forEach(changelog -> predecessorIds.add(changelog.id()));
+        predecessorIds.addAll(formerIds);
+        predecessorIds.remove(currentId);
+    }
+
+    /** Returns the changelogs that the halted tasks had before a repin, or whose snapshots they have adopted. */
+    private Set<UUID> listFormerIds() {
+        Set<UUID> ids = new TreeSet<>();
+        for (int task : log.selectHalted(List.of())) {
+            log.getRecovery(task)
+                    .formerTopicIds()
+                    .map(topicIds -> topicIds.get(log.getTopics().getChangelog()))
+                    .ifPresent(ids::add);
+            if (log.getControl().getReplacedChangelogs().isEmpty()) {
+                Optional.ofNullable(SnapshotCatalog.fromCommit(log.findLastCommit(task)))
+                        .flatMap(catalog -> catalog.location().sourceChangelogId())
+                        .ifPresent(ids::add);
+            }
+        }
+        ids.remove(currentId);
+        return ids;
+    }
+
+    /** An application whose tasks all have their own commits is new, whatever else the store has. */
+    private void inferPredecessors(List<StoredChangelog> others) {
+        List<StoredChangelog> heads = StoredChangelog.listHeads(others);
+        boolean mayFailOver = others.stream().anyMatch(changelog -> changelog.isForeign(clusterId));
+        for (int task : IntStream.range(0, log.getSource().getPartitionCount()).toArray()) {
+            var last = mayFailOver ? MirrorRestore.waitForWorker(log, task) : log.findLastCommit(task);
+            if (MirrorRestore.isWaiting(last) && heads.size() > 1) {
+                isUndecided = true;
+                return;
+            }
+            if (MirrorRestore.isWaiting(last) || (last == null && log.findCause(task) != null)) {
+                isInferred = true;
+                addPredecessors(others);
+                return;
+            }
+        }
+    }
+
+    /** Adds the newest of {@code candidates} and its predecessors, as far as each is the only one that fits. */
+    private void addPredecessors(List<StoredChangelog> candidates) {
+        List<StoredChangelog> heads = StoredChangelog.listHeads(candidates.stream()
+                .filter(changelog -> !changelog.id().equals(currentId) && !predecessors.contains(changelog))
+                .toList());
+        List<StoredChangelog> fitting =
+                heads.size() == 1 ? heads : heads.stream().filter(this::canPrecede).toList();
+        if (fitting.size() != 1) {
+            isUndecided = !heads.isEmpty();
+            return;
+        }
+        StoredChangelog head = fitting.get(0);
+        predecessors.add(head);
+        addPredecessors(filterStored(changelog -> head.predecessorIds().contains(changelog.id())));
+    }
+
+    /** Returns whether the oldest changelog so far shares a topic with {@code candidate}, or has taken over from it. */
+    private boolean canPrecede(StoredChangelog candidate) {
+        StoredChangelog next = predecessors.isEmpty() ? null : predecessors.get(predecessors.size() - 1);
+        Collection<UUID> topicIds = next != null
+                ? next.topicIds()
+                : log.getDescription().topics().values().stream()
+                        .map(topic -> topic.id())
+                        .toList();
+        return !Collections.disjoint(candidate.topicIds(), topicIds)
+                || (candidate.takeoverClusterId().isPresent()
+                        && candidate.takeoverClusterId().equals(next != null ? next.clusterId() : Optional.of(clusterId)));
+    }
+
+    private List<StoredChangelog> filterStored(Predicate<StoredChangelog> condition) {
+        return stored.stream().filter(condition).toList();
+    }
+
+    /** Returns the objects of {@code task} in each changelog of the lineage, newest first. Thread-safe. */
+    List<StoredTask> listStoredTasks(int task) {
+        return Stream.concat(Stream.of(currentId), predecessors.stream().map(StoredChangelog::id))
+                .flatMap(id -> storedByTask.getOrDefault(task, List.of()).stream()
+                        .filter(candidate -> candidate.changelogId().equals(id)))
+                .toList();
+    }
+
+    /** Returns whether a later changelog than {@code changelogId}, other than the current one, has had snapshots. Thread-safe. */
+    boolean hasSuccessor(UUID changelogId) {
+        return predecessors.stream().skip(1).anyMatch(changelog -> changelog.id().equals(changelogId));
+    }
+
+    /** Throws {@link RefusalException} if {@code task}, which has no snapshot in the lineage, can have one in another changelog. */
+    void requireDecided(int task) {
+        if (isUndecided && source.changelogId() == null) {
+            throw new RefusalException("nothing shows which snapshots in the store are those of task " + task
+                    + " of this application, and not of another environment or from before a reset." + describeChoice());
+        }
+    }
+
+    /** Returns a sentence with the way to select another lineage, or an empty string if the store has none. Thread-safe. */
+    String describeChoice() {
+        return stored.size() == 1 && !isUndecided
+                ? ""
+                : " Pass --changelog with the ID of this application's last changelog, one of " + stored;
+    }
+
+    /** Throws {@link RefusalException} unless the lineage may continue in place. */
+    void requireNoTakeover(UUID changelogId) {
+        for (StoredChangelog changelog : filterStored(candidate -> candidate.id().equals(changelogId))) {
+            if (source.changelogId() == null
+                    && !hasSuccessor(changelogId)
+                    && changelog.takeoverClusterId().filter(id -> !id.equals(clusterId)).isPresent()) {
+                throw new RefusalException("the application has failed over to the Kafka cluster "
+                        + changelog.takeoverClusterId().get()
+                        + ". To return to this cluster, fail back (docs/regions.md). If that was a drill, pass --changelog "
+                        + changelogId);
+            }
+        }
+    }
+
+    /** Returns the newest changelogs of other clusters that are outside the lineage. */
+    List<StoredChangelog> listForeignHeads() {
+        return StoredChangelog.listHeads(stored).stream()
+                .filter(head -> head.isForeign(clusterId) && !predecessors.contains(head))
+                .toList();
+    }
+
+    /** Returns whether the application has failed over to this cluster, and not away from it afterwards. */
+    boolean hasFailedOver() {
+        return predecessors.stream().anyMatch(changelog -> changelog.isForeign(clusterId))
+                && stored.stream().noneMatch(changelog -> changelog.predecessorIds().contains(currentId));
+    }
+
+    /** Adds the loss of a failover from snapshots that are not those of the application's last cluster. */
+    void addStaleStoreLoss() {
+        predecessors.stream()
+                .limit(1)
+                .filter(head -> !head.isForeign(clusterId)
+                        || head.takeoverClusterId().filter(id -> !id.equals(clusterId)).isPresent())
+                .forEach(head -> log.addLoss(
+                        Loss.Kind.MISSING_IMPORTS,
+                        Loss.ALL_TASKS,
+                        /* isAccepted= */ false,
+                        "the newest snapshots are of changelog " + head.id() + ", which "
+                                + (head.isForeign(clusterId) ? "has already failed over" : "was on this cluster")
+                                + ". They lack the imports and erasures of the cluster that has run since. Copy that"
+                                + " cluster's store to this one, or select other snapshots with --changelog"));
+    }
+
+    /** Adds the steps that must precede the adoption of a snapshot by each of the halted or waiting {@code tasks}. */
+    void addSteps(List<Integer> tasks) {
+        List<StoredErasure> erasures = readErasures(log, source.store());
+        Set<UUID> ids = new TreeSet<>(predecessorIds);
+        if (isInferred && !predecessors.isEmpty()) {
+            erasures.stream()
+                    .filter(erasure -> erasure.replacedChangelogs().contains(predecessors.get(0).id())
+                            && !erasure.changelogId().equals(currentId)
+                            && stored.stream().noneMatch(changelog -> changelog.id().equals(erasure.changelogId())))
+                    .forEach(erasure -> ids.add(erasure.changelogId()));
+        }
+        ids.stream()
+                .filter(id -> !log.getControl().getReplacedChangelogs().contains(id))
+                .forEach(id -> log.addAppend(
+                        "let the workers set aside their copies of the former changelog " + id,
+                        new ControlRecord.ReplacedChangelog(id)));
+        ids.add(currentId);
+        addTombstones(log, erasures, ids, tasks);
+    }
+
+    /** Blocks. */
+    static List<StoredErasure> readErasures(DamagedLog log, ObjectStore store) {
+        try {
+            return StoredErasure.readAll(store, log.getTopics().applicationId());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Adds a step that copies those {@code erasures} of {@code tasks} and {@code changelogIds} that the control topic lacks. */
+    static void addTombstones(
+            DamagedLog log, List<StoredErasure> erasures, Set<UUID> changelogIds, List<Integer> tasks) {
+        Set<Integer> partitions = Set.copyOf(tasks);
+        List<StoredErasure> missing = erasures.stream()
+                .filter(erasure -> changelogIds.contains(erasure.changelogId())
+                        && partitions.contains(erasure.partition())
+                        && !log.getControl()
+                                .getErasures()
+                                .getTombstones(erasure.partition())
+                                .containsKey(erasure.tombstone().id()))
+                .toList();
+        if (!missing.isEmpty()) {
+            log.addStep("copy " + missing.size() + " erasure(s) from the store to the control topic", () -> missing.stream()
+                    .map(erasure -> log.getControlWriter()
+                            .append(new ControlRecord.CommittedErasure(erasure.partition(), erasure.tombstone())))
+                    .toList()
+                    .forEach(log::readBack));
+        }
+    }
+}
