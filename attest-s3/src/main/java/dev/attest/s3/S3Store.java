@@ -1,5 +1,6 @@
 package dev.attest.s3;
 
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import dev.attest.objectstore.MissingObjectException;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
@@ -78,7 +79,7 @@ public final class S3Store implements ObjectStore {
                         .connectionTimeout(timeout)
                         .socketTimeout(timeout))
                 .overrideConfiguration(
-                        settings -> settings.apiCallAttemptTimeout(timeout.multipliedBy(TIMEOUTS_PER_ATTEMPT)));
+                        settings -> settings.addExecutionInterceptor(new ContentLengthCheck()).apiCallAttemptTimeout(timeout.multipliedBy(TIMEOUTS_PER_ATTEMPT)));
     }
 
     @Override
@@ -155,9 +156,16 @@ public final class S3Store implements ObjectStore {
     public SortedMap<String, Long> listObjects(String prefix) throws IOException {
         return send("list", prefix, s3 -> {
             SortedMap<String, Long> lengths = new TreeMap<>();
-            s3.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(root + prefix))
-                    .contents()
-                    .forEach(object -> lengths.put(object.key().substring(root.length()), object.size()));
+            boolean isComplete = false;
+            for (ListObjectsV2Response page :
+                    s3.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(root + prefix))) {
+                page.contents().forEach(object -> lengths.put(object.key().substring(root.length()), object.size()));
+                isComplete = Boolean.FALSE.equals(page.isTruncated());
+            }
+            if (!isComplete) {
+                throw new IOException("cannot list " + formatLocation(prefix)
+                        + ": the last page has neither IsTruncated=false nor a continuation token");
+            }
             return lengths;
         });
     }

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 /** Opens object stores by their URI. */
 public final class ObjectStores {
     private static final String EXPECTED_FORMS = "expected s3://bucket/prefix or file:///directory";
+    private static final String SECRET_REFUSAL = "the URI has credentials, a query or a fragment; " + EXPECTED_FORMS;
 
     private ObjectStores() {}
 
@@ -24,9 +25,14 @@ public final class ObjectStores {
             throw new IllegalArgumentException("the URI is malformed (" + e.getReason() + "); " + EXPECTED_FORMS);
         }
         if (uri.getRawQuery() != null || uri.getRawFragment() != null || text.matches("[^/]*//[^/]*@.*")) {
-            throw new IllegalArgumentException("the URI has credentials, a query or a fragment; " + EXPECTED_FORMS);
+            throw new IllegalArgumentException(SECRET_REFUSAL);
         }
-        findProvider(uri).checkUri(uri);
+        try {
+            findProvider(uri).checkUri(uri);
+        } catch (IllegalArgumentException e) {
+            // A secret with a slash extends into the path, and the providers' messages repeat the URI.
+            throw text.contains("@") ? new IllegalArgumentException(SECRET_REFUSAL) : e;
+        }
         return uri;
     }
 

@@ -54,6 +54,9 @@ class DirectoryStoreTest extends ObjectStoreContract {
         "s3://127.0.0.1:8333/bucket, names no bucket",
         "s3://key:secret@bucket/prefix, has credentials",
         "s3://bucket/prefix?token=secret, a query",
+        "s3://key:a/secret@bucket/prefix, credentials",
+        "s3a://key:a/secret@bucket/prefix, credentials",
+        "file://key:a/secret@host/directory, credentials",
         "s3://bucket/a secret, malformed"
     })
     void anUnusableUriIsRefusedWithoutItsSecret(String text, String cause) {

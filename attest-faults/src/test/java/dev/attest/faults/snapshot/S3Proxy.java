@@ -29,7 +29,9 @@ final class S3Proxy implements AutoCloseable {
         /** Sends no response. */
         HANG,
         /** Forwards the request, and closes the connection instead of the response. */
-        LOSE_RESPONSE
+        LOSE_RESPONSE,
+        /** Sends the bytes of {@link #setResponse}. */
+        RESPOND
     }
 
     private final ServerSocket listener;
@@ -37,6 +39,7 @@ final class S3Proxy implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<String> requestLines = new CopyOnWriteArrayList<>();
     private volatile Function<String, Action> rule = line -> Action.FORWARD;
+    private volatile String response = "";
 
     S3Proxy(int serverPort) throws IOException {
         this.serverPort = serverPort;
@@ -51,6 +54,12 @@ final class S3Proxy implements AutoCloseable {
     /** {@code value} gets the first line of each request. */
     void setRule(Function<String, Action> value) {
         rule = value;
+    }
+
+    /** Answers every request with {@code value}, which has the status line and the headers. */
+    void setResponse(String value) {
+        response = value;
+        rule = line -> Action.RESPOND;
     }
 
     List<String> listRequestLines() {
@@ -74,6 +83,7 @@ final class S3Proxy implements AutoCloseable {
                 case LOSE_RESPONSE -> forwardRequest(client, head, true);
                 case THROTTLE -> sendError(client, head, "503 Slow Down", "SlowDown");
                 case EXPIRE_CREDENTIALS -> sendError(client, head, "400 Bad Request", "ExpiredToken");
+                case RESPOND -> client.getOutputStream().write(response.getBytes(ISO_8859_1));
                 case HANG -> client.getInputStream().transferTo(OutputStream.nullOutputStream());
             }
         }
