@@ -1,31 +1,18 @@
 package dev.attest.backup;
 
 import dev.attest.control.ControlReader;
-import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.ErasureCall;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
-import dev.attest.objectstore.ObjectStore;
 import dev.attest.program.Erasure;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.RecoveryEnvironment;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.RandomIds;
-import dev.attest.snapshot.StoredErasure;
-import dev.attest.snapshot.StoredSnapshot;
-import dev.attest.snapshot.StoredTask;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
 
 /** What the commands do for erasures. Every method blocks, and can be repeated after an interruption. */
 public final class ErasureSteps {

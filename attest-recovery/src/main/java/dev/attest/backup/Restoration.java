@@ -1,7 +1,5 @@
 package dev.attest.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.RefusalException;
@@ -22,8 +20,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Restores an application, in place or on a mirror, while its workers run. Every method blocks, and can be repeated after an interruption. */
 public final class Restoration {

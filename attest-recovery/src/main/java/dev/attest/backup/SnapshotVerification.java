@@ -1,7 +1,9 @@
 package dev.attest.backup;
 
+import dev.attest.objectstore.ObjectStore;
 import dev.attest.snapshot.SnapshotDamageException;
 import dev.attest.snapshot.SnapshotManifest.StoredFile;
+import dev.attest.snapshot.StoredErasure;
 import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.snapshot.StoredTask;
 import dev.attest.store.io.FileSystem;
@@ -82,6 +84,23 @@ public record SnapshotVerification(StoredTask task, int intactCount, int taskCou
                     .filter(task -> !covered.contains(task))
                     .forEach(task -> lines.add(name + ", task " + task + ": no intact snapshot"));
         });
+        return lines;
+    }
+
+    /** Reads the erasures' tombstones of the applications of {@code results}, and returns a line for each with a damaged one. Blocks. */
+    public static List<String> verifyTombstones(ObjectStore store, List<SnapshotVerification> results)
+            throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (String applicationId : results.stream()
+                .map(result -> result.task().applicationId())
+                .distinct()
+                .toList()) {
+            try {
+                var unused = StoredErasure.readAll(store, applicationId);
+            } catch (SnapshotDamageException e) {
+                lines.add(String.valueOf(e.getMessage()));
+            }
+        }
         return lines;
     }
 }

@@ -1,8 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.store.InputProgress;
-import java.io.UncheckedIOException;
-import dev.attest.snapshot.StoredChangelog;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
@@ -12,19 +9,20 @@ import dev.attest.execution.InputPhase;
 import dev.attest.plan.RefusalException;
 import dev.attest.runtime.RandomIds;
 import dev.attest.snapshot.ChangelogIndex;
+import dev.attest.snapshot.StoredChangelog;
 import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.snapshot.StoredTask;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MirrorRestore {
     private static final String HALT_REASON = "a failover to this cluster has not ended. Run 'attest restore' again";
-    private static final String RESET_ADVICE = "Stop the workers, run 'attest reset', and start each with --await-cutover."
-            + " Mirror none of the application's own topics";
+    private static final String RESET_ADVICE =
+            "Stop the workers, run 'attest reset', and start each with --await-cutover."
+                    + " Mirror none of the application's own topics";
     private static final long POLL_INTERVAL_MS = 200;
     private static final long WORKER_TIMEOUT_MS = 90_000;
 
@@ -51,7 +50,7 @@ final class MirrorRestore {
         this.log = log;
         this.source = source;
         this.isSourceStopped = isSourceStopped;
-        lineage = new SnapshotLineage(log, source);
+        lineage = new SnapshotLineage(log, source, isSourceStopped);
     }
 
     void planTasks() {
@@ -109,14 +108,15 @@ final class MirrorRestore {
         if (!heads.isEmpty() && isSourceStopped && !lineage.hasFailedOver()) {
             throw new RefusalException("the tasks have already read input or imports on this cluster. " + RESET_ADVICE);
         }
-        heads.forEach(head -> log.printLine("Ignoring changelog " + head
-                + ", from which this application does not descend. A failover needs workers that wait with --await-cutover"));
+        heads.forEach(
+                head -> log.printLine(
+                        "Ignoring changelog " + head
+                                + ", from which this application does not descend. A failover needs workers that wait with --await-cutover"));
     }
 
     /** Returns nothing for a task that has its state, or that a restore in place handles. */
     private Optional<MirroredTask> planTask(DamagedLog own, int task) {
-        List<StoredSnapshot> snapshots =
-                SnapshotCopies.readLatestChangelog(own, lineage.listStoredTasks(task));
+        List<StoredSnapshot> snapshots = SnapshotCopies.readLatestChangelog(own, lineage.listStoredTasks(task));
         boolean isForeign = !snapshots.isEmpty()
                 && !snapshots
                         .get(0)
@@ -124,7 +124,7 @@ final class MirrorRestore {
                         .identity()
                         .clusterId()
                         .equals(own.getDescription().clusterId());
-        CommitHeader last = isForeign ? waitForWorker(own, task) : own.findLastCommit(task);
+        CommitHeader last = isForeign || isSourceStopped ? waitForWorker(own, task) : own.findLastCommit(task);
         boolean isReplaced = isForeign
                 && own.getControl()
                         .getReplacedChangelogs()
@@ -147,7 +147,8 @@ final class MirrorRestore {
         if (!isSourceStopped) {
             throw new RefusalException(
                     "this is a failover from another cluster's snapshots. Stop that cluster's workers and the mirror, and"
-                            + " state that with --source-stopped. Otherwise both clusters write results." + lineage.describeChoice());
+                            + " state that with --source-stopped. Otherwise both clusters write results."
+                            + lineage.describeChoice());
         }
         InputWriters writers = new InputWriters(own, findMirrorIds(own), isMirrorFirst);
         return Optional.of(MirroredTask.planTask(

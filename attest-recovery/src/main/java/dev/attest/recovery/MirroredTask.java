@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.function.Function;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.execution.ReplayExpectation;
@@ -24,6 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -50,7 +50,10 @@ final class MirroredTask {
      * @param isIntact reads a snapshot's objects if that is due
      */
     static Optional<MirroredTask> planTask(
-            DamagedLog log, List<MirroredSnapshot> snapshots, Function<StoredSnapshot, Optional<InputProgress>> latestProgress, Predicate<StoredSnapshot> isIntact) {
+            DamagedLog log,
+            List<MirroredSnapshot> snapshots,
+            Function<StoredSnapshot, Optional<InputProgress>> latestProgress,
+            Predicate<StoredSnapshot> isIntact) {
         List<MirroredSnapshot> live =
                 snapshots.stream().filter(MirroredSnapshot::isLive).toList();
         List<MirroredSnapshot> oldestFirst = new ArrayList<>(live);
@@ -73,7 +76,8 @@ final class MirroredTask {
                                 : live)
                         .stream().filter(hasInputs.and(isUsable)).findFirst())
                 .or(() -> live.stream().filter(isUsable).findFirst())
-                .map(selected -> new MirroredTask(log, selected, latestProgress.apply(selected.getSnapshot()), outputs));
+                .map(selected ->
+                        new MirroredTask(log, selected, latestProgress.apply(selected.getSnapshot()), outputs));
     }
 
     private MirroredTask(
@@ -131,8 +135,9 @@ final class MirroredTask {
             if (newest.isEmpty()) {
                 addLoss(
                         Loss.Kind.MISSING_IMPORTS,
-                        "the store lacks a later snapshot than " + snapshot.entry().number()
-                                + ", which can have further records of " + input + ". Import any such rows again");
+                        "the store lacks a later snapshot than "
+                                + snapshot.entry().number() + ", which can have further records of " + input
+                                + ". Import any such rows again");
             } else if (FormerPositions.getOffset(newest.get(), input.topic())
                     > FormerPositions.getOffset(selected, input.topic())) {
                 addLoss(

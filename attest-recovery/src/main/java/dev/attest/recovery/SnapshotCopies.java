@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.stream.IntStream;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.plan.RefusalException;
 import dev.attest.snapshot.SnapshotDamageException;
@@ -21,7 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot of each task that a restore starts from: the latest intact one that is not ahead of its results. */
@@ -38,7 +37,7 @@ final class SnapshotCopies implements CopySource {
         storeUri = source.uri();
         this.log = log;
         this.scratchDirectory = scratchDirectory;
-        lineage = new SnapshotLineage(log, source);
+        lineage = new SnapshotLineage(log, source, /* isFailover= */ false);
     }
 
     SnapshotLineage getLineage() {
@@ -155,7 +154,8 @@ final class SnapshotCopies implements CopySource {
         if (!clusterId.equals(log.getDescription().clusterId())) {
             throw new RefusalException("the snapshots in "
                     + snapshot.task().objects().prefix() + " are from the Kafka cluster " + clusterId
-                    + ". A failover needs workers that wait with --await-cutover (docs/regions.md)." + lineage.describeChoice());
+                    + ". A failover needs workers that wait with --await-cutover (docs/regions.md)."
+                    + lineage.describeChoice());
         }
     }
 

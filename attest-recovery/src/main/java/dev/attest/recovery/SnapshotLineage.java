@@ -48,8 +48,8 @@ final class SnapshotLineage {
     /** Whether the store has changelogs that can precede the oldest of {@link #predecessors}. */
     private boolean isUndecided;
 
-    /** Blocks. */
-    SnapshotLineage(DamagedLog log, SnapshotSource source) {
+    /** {@code isFailover} is the operator's statement, after which each task's first commit is awaited. Blocks. */
+    SnapshotLineage(DamagedLog log, SnapshotSource source, boolean isFailover) {
         this.log = log;
         this.source = source;
         currentId = log.getTopicId(log.getTopics().getChangelog());
@@ -60,10 +60,10 @@ final class SnapshotLineage {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        selectPredecessors();
+        selectPredecessors(isFailover);
     }
 
-    private void selectPredecessors() {
+    private void selectPredecessors(boolean isFailover) {
         Set<UUID> formerIds = listFormerIds();
         Set<UUID> knownIds = new TreeSet<>(formerIds);
         knownIds.addAll(log.getControl().getReplacedChangelogs());
@@ -72,7 +72,8 @@ final class SnapshotLineage {
         List<StoredChangelog> others = filterStored(changelog -> !changelog.id().equals(currentId));
         UUID selectedId = source.changelogId();
         if (selectedId != null && !selectedId.equals(currentId)) {
-            List<StoredChangelog> selected = filterStored(changelog -> changelog.id().equals(selectedId));
+            List<StoredChangelog> selected =
+                    filterStored(changelog -> changelog.id().equals(selectedId));
             if (selected.isEmpty()) {
                 throw new RefusalException("--changelog " + selectedId + " has no snapshot. The store has " + stored);
             }
@@ -82,7 +83,7 @@ final class SnapshotLineage {
             addPredecessors(filterStored(changelog -> knownIds.contains(changelog.id())));
             isUndecided |= predecessors.isEmpty() && !others.isEmpty() && others.size() == stored.size();
         } else if (selectedId == null && !others.isEmpty()) {
-            inferPredecessors(others);
+            inferPredecessors(others, isFailover);
         }
         predecessorIds.addAll(knownIds);
         predecessors.forEach(changelog -> predecessorIds.addAll(changelog.predecessorIds()));
@@ -112,9 +113,9 @@ final class SnapshotLineage {
     }
 
     /** An application whose tasks all have their own commits is new, whatever else the store has. */
-    private void inferPredecessors(List<StoredChangelog> others) {
+    private void inferPredecessors(List<StoredChangelog> others, boolean isFailover) {
         List<StoredChangelog> heads = StoredChangelog.listHeads(others);
-        boolean mayFailOver = others.stream().anyMatch(changelog -> changelog.isForeign(clusterId));
+        boolean mayFailOver = isFailover || others.stream().anyMatch(changelog -> changelog.isForeign(clusterId));
         for (int task : IntStream.range(0, log.getSource().getPartitionCount()).toArray()) {
             var last = mayFailOver ? MirrorRestore.waitForWorker(log, task) : log.findLastCommit(task);
             if (MirrorRestore.isWaiting(last) && heads.size() > 1) {
@@ -134,8 +135,9 @@ final class SnapshotLineage {
         List<StoredChangelog> heads = StoredChangelog.listHeads(candidates.stream()
                 .filter(changelog -> !changelog.id().equals(currentId) && !predecessors.contains(changelog))
                 .toList());
-        List<StoredChangelog> fitting =
-                heads.size() == 1 ? heads : heads.stream().filter(this::canPrecede).toList();
+        List<StoredChangelog> fitting = heads.size() == 1
+                ? heads
+                : heads.stream().filter(this::canPrecede).toList();
         if (fitting.size() != 1) {
             isUndecided = !heads.isEmpty();
             return;
@@ -155,7 +157,9 @@ final class SnapshotLineage {
                         .toList();
         return !Collections.disjoint(candidate.topicIds(), topicIds)
                 || (candidate.takeoverClusterId().isPresent()
-                        && candidate.takeoverClusterId().equals(next != null ? next.clusterId() : Optional.of(clusterId)));
+                        && candidate
+                                .takeoverClusterId()
+                                .equals(next != null ? next.clusterId() : Optional.of(clusterId)));
     }
 
     private List<StoredChangelog> filterStored(Predicate<StoredChangelog> condition) {
@@ -172,14 +176,17 @@ final class SnapshotLineage {
 
     /** Returns whether a later changelog than {@code changelogId}, other than the current one, has had snapshots. Thread-safe. */
     boolean hasSuccessor(UUID changelogId) {
-        return predecessors.stream().skip(1).anyMatch(changelog -> changelog.id().equals(changelogId));
+        return predecessors.stream()
+                .skip(1)
+                .anyMatch(changelog -> changelog.id().equals(changelogId));
     }
 
     /** Throws {@link RefusalException} if {@code task}, which has no snapshot in the lineage, can have one in another changelog. */
     void requireDecided(int task) {
         if (isUndecided && source.changelogId() == null) {
             throw new RefusalException("nothing shows which snapshots in the store are those of task " + task
-                    + " of this application, and not of another environment or from before a reset." + describeChoice());
+                    + " of this application, and not of another environment or from before a reset."
+                    + describeChoice());
         }
     }
 
@@ -192,10 +199,14 @@ final class SnapshotLineage {
 
     /** Throws {@link RefusalException} unless the lineage may continue in place. */
     void requireNoTakeover(UUID changelogId) {
-        for (StoredChangelog changelog : filterStored(candidate -> candidate.id().equals(changelogId))) {
+        for (StoredChangelog changelog :
+                filterStored(candidate -> candidate.id().equals(changelogId))) {
             if (source.changelogId() == null
                     && !hasSuccessor(changelogId)
-                    && changelog.takeoverClusterId().filter(id -> !id.equals(clusterId)).isPresent()) {
+                    && changelog
+                            .takeoverClusterId()
+                            .filter(id -> !id.equals(clusterId))
+                            .isPresent()) {
                 throw new RefusalException("the application has failed over to the Kafka cluster "
                         + changelog.takeoverClusterId().get()
                         + ". To return to this cluster, fail back (docs/regions.md). If that was a drill, pass --changelog "
@@ -214,7 +225,8 @@ final class SnapshotLineage {
     /** Returns whether the application has failed over to this cluster, and not away from it afterwards. */
     boolean hasFailedOver() {
         return predecessors.stream().anyMatch(changelog -> changelog.isForeign(clusterId))
-                && stored.stream().noneMatch(changelog -> changelog.predecessorIds().contains(currentId));
+                && stored.stream()
+                        .noneMatch(changelog -> changelog.predecessorIds().contains(currentId));
     }
 
     /** Adds the loss of a failover from snapshots that are not those of the application's last cluster. */
@@ -222,7 +234,9 @@ final class SnapshotLineage {
         predecessors.stream()
                 .limit(1)
                 .filter(head -> !head.isForeign(clusterId)
-                        || head.takeoverClusterId().filter(id -> !id.equals(clusterId)).isPresent())
+                        || head.takeoverClusterId()
+                                .filter(id -> !id.equals(clusterId))
+                                .isPresent())
                 .forEach(head -> log.addLoss(
                         Loss.Kind.MISSING_IMPORTS,
                         Loss.ALL_TASKS,
@@ -239,9 +253,11 @@ final class SnapshotLineage {
         Set<UUID> ids = new TreeSet<>(predecessorIds);
         if (isInferred && !predecessors.isEmpty()) {
             erasures.stream()
-                    .filter(erasure -> erasure.replacedChangelogs().contains(predecessors.get(0).id())
+                    .filter(erasure -> erasure.replacedChangelogs()
+                                    .contains(predecessors.get(0).id())
                             && !erasure.changelogId().equals(currentId)
-                            && stored.stream().noneMatch(changelog -> changelog.id().equals(erasure.changelogId())))
+                            && stored.stream()
+                                    .noneMatch(changelog -> changelog.id().equals(erasure.changelogId())))
                     .forEach(erasure -> ids.add(erasure.changelogId()));
         }
         ids.stream()
@@ -275,11 +291,14 @@ final class SnapshotLineage {
                                 .containsKey(erasure.tombstone().id()))
                 .toList();
         if (!missing.isEmpty()) {
-            log.addStep("copy " + missing.size() + " erasure(s) from the store to the control topic", () -> missing.stream()
-                    .map(erasure -> log.getControlWriter()
-                            .append(new ControlRecord.CommittedErasure(erasure.partition(), erasure.tombstone())))
-                    .toList()
-                    .forEach(log::readBack));
+            log.addStep(
+                    "copy " + missing.size() + " erasure(s) from the store to the control topic",
+                    () -> missing.stream()
+                            .map(erasure -> log.getControlWriter()
+                                    .append(new ControlRecord.CommittedErasure(
+                                            erasure.partition(), erasure.tombstone())))
+                            .toList()
+                            .forEach(log::readBack));
         }
     }
 }

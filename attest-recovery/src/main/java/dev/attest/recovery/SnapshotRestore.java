@@ -2,11 +2,9 @@ package dev.attest.recovery;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
-import dev.attest.snapshot.StoredTask;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.SnapshotCatalog;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** The actions that only a restore from snapshots needs. */

@@ -1,11 +1,11 @@
 package dev.attest.recovery;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.snapshot.StoredTask;
 import java.net.URI;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The store of a restore.
@@ -14,4 +14,8 @@ import java.util.List;
  * @param tasks those of the application
  * @param changelogId the operator's choice of the application's last changelog, or null
  */
-public record SnapshotSource(URI uri, ObjectStore store, List<StoredTask> tasks, @Nullable UUID changelogId) {}
+public record SnapshotSource(
+        URI uri,
+        ObjectStore store,
+        List<StoredTask> tasks,
+        @Nullable UUID changelogId) {}

@@ -57,13 +57,17 @@ public final class SnapshotPrefetch implements AutoCloseable {
         if (stored.size() > 1) {
             List<StoredChangelog> heads = StoredChangelog.listHeads(StoredChangelog.readAll(stored));
             if (heads.size() > 1) {
-                throw new IOException("the store has the unrelated changelogs " + heads + ", so a failover needs"
-                        + " 'attest restore --changelog'. Give each environment its own store, and delete the objects of a former application");
+                throw new IOException(
+                        "the store has the unrelated changelogs " + heads + ", so a failover needs"
+                                + " 'attest restore --changelog'. Give each environment its own store, and delete the objects of a former application");
             }
-            stored.removeIf(candidate -> heads.stream().noneMatch(head -> head.id().equals(candidate.changelogId())));
+            stored.removeIf(
+                    candidate -> heads.stream().noneMatch(head -> head.id().equals(candidate.changelogId())));
         }
-        Optional<StoredSnapshot> latest = stored.isEmpty() ? Optional.empty() : stored.get(0).findLatest();
-        return latest.filter(snapshot -> !snapshot.checkpoint().identity().clusterId().equals(task.clusterId()));
+        Optional<StoredSnapshot> latest =
+                stored.isEmpty() ? Optional.empty() : stored.get(0).findLatest();
+        return latest.filter(
+                snapshot -> !snapshot.checkpoint().identity().clusterId().equals(task.clusterId()));
     }
 
     /**

@@ -10,9 +10,9 @@ import java.io.InputStream;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * A task's tombstone in the snapshot store, for the restore of a snapshot that precedes it.
@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public record StoredErasure(int partition, Erasure tombstone, UUID changelogId, List<UUID> replacedChangelogs) {
     private static final RecordCodec<StoredErasure> CODEC = new RecordCodec<>(StoredErasure.class);
+    private static final Pattern NAME = Pattern.compile(StoredTask.CHANGELOG_ID_PATTERN + "-\\d+");
+    private static final int MAX_BYTES = 16 << 20;
 
     private static String formatPrefix(String applicationId) {
         return applicationId + "/erasures/";
@@ -41,18 +43,24 @@ public record StoredErasure(int partition, Erasure tombstone, UUID changelogId, 
                 });
     }
 
-    /** Blocks. */
+    /**
+     * Ignores other objects, such as a directory marker or an interrupted upload. Blocks.
+     *
+     * @throws SnapshotDamageException if a tombstone is damaged
+     */
     public static List<StoredErasure> readAll(ObjectStore store, String applicationId) throws IOException {
         List<StoredErasure> erasures = new ArrayList<>();
-        for (Map.Entry<String, Long> object :
-                store.listObjects(formatPrefix(applicationId)).entrySet()) {
-            try (InputStream input = store.openObject(object.getKey(), 0, object.getValue())) {
-                erasures.add(CODEC.decode(input.readNBytes(object.getValue().intValue())));
+        String prefix = formatPrefix(applicationId);
+        for (String key : store.listObjects(prefix).keySet()) {
+            if (!NAME.matcher(key.substring(prefix.length())).matches()) {
+                continue;
+            }
+            try (InputStream input = store.openObject(key, 0, MAX_BYTES)) {
+                erasures.add(CODEC.decode(input.readNBytes(MAX_BYTES)));
             } catch (CorruptionException e) {
-                throw new IOException(
-                        "the tombstone " + object.getKey()
-                                + " is damaged. Delete it, and repeat that erasure after the restore",
-                        e);
+                throw new SnapshotDamageException("the tombstone " + key
+                        + " is damaged. Delete that object alone, and repeat its erasure after a restore: "
+                        + e.getMessage());
             }
         }
         return erasures;

@@ -3,9 +3,6 @@ package dev.attest.snapshot;
 import dev.attest.store.CheckpointSummary;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.SnapshotCatalog.Entry;
-import java.util.Comparator;
-import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** A confirmed snapshot whose manifest has been read. */
 public record StoredSnapshot(StoredTask task, Entry entry, SnapshotManifest manifest, CheckpointSummary checkpoint) {

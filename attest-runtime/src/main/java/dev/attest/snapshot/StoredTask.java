@@ -1,8 +1,8 @@
 package dev.attest.snapshot;
 
-import dev.attest.store.CommitHeader;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.snapshot.SnapshotManifest.StoredFile;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.Evidence;
 import dev.attest.store.SnapshotCatalog.Entry;
 import dev.attest.store.engine.TaskInspector;
@@ -99,12 +99,16 @@ public record StoredTask(
      * a later snapshot is confirmed, whose manifest is missing or damaged.
      */
     public Optional<CommitHeader> findLatestCommit() throws IOException {
-        long minNumber = listConfirmations().stream().mapToLong(StoredTask::parseNumber).max().orElse(0);
+        long minNumber = listConfirmations().stream()
+                .mapToLong(StoredTask::parseNumber)
+                .max()
+                .orElse(0);
         CommitHeader latest = null;
         for (String name : lengths.keySet()) {
             try {
                 if (ObjectKind.MANIFEST.matches(name) && parseNumber(name) >= minNumber) {
-                    CommitHeader commit = TaskInspector.summarizeManifest(objects.readManifest(name).checkpoint())
+                    CommitHeader commit = TaskInspector.summarizeManifest(
+                                    objects.readManifest(name).checkpoint())
                             .commit()
                             .header();
                     latest = latest == null || commit.sequence() > latest.sequence() ? commit : latest;

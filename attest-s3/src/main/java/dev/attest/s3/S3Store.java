@@ -1,6 +1,5 @@
 package dev.attest.s3;
 
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import dev.attest.objectstore.MissingObjectException;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
@@ -25,6 +24,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.LifecycleRule;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -78,8 +78,8 @@ public final class S3Store implements ObjectStore {
                 .httpClientBuilder(UrlConnectionHttpClient.builder()
                         .connectionTimeout(timeout)
                         .socketTimeout(timeout))
-                .overrideConfiguration(
-                        settings -> settings.addExecutionInterceptor(new ContentLengthCheck()).apiCallAttemptTimeout(timeout.multipliedBy(TIMEOUTS_PER_ATTEMPT)));
+                .overrideConfiguration(settings -> settings.addExecutionInterceptor(new ContentLengthCheck())
+                        .apiCallAttemptTimeout(timeout.multipliedBy(TIMEOUTS_PER_ATTEMPT)));
     }
 
     @Override

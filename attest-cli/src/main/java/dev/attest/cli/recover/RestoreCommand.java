@@ -1,7 +1,5 @@
 package dev.attest.cli.recover;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import dev.attest.backup.Restoration;
 import dev.attest.backup.Restoration.Condition;
 import dev.attest.backup.Restoration.TaskStatus;
@@ -23,7 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,8 +43,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--changelog",
             paramLabel = "ID",
-            description = "The application's last changelog, as 'attest snapshot list' shows it. Needed only if the store"
-                    + " has unrelated ones.")
+            description =
+                    "The application's last changelog, as 'attest snapshot list' shows it. Needed only if the store"
+                            + " has unrelated ones.")
     @Nullable
     UUID changelogId;
 

@@ -113,7 +113,8 @@ public final class SnapshotCommand {
             List<SnapshotVerification> results = StoredTask.listTasks(store, options.applicationId).parallelStream()
                     .map(SnapshotCommand::verifyTask)
                     .toList();
-            List<String> findings = SnapshotVerification.listFindings(results);
+            List<String> findings = new ArrayList<>(SnapshotVerification.listFindings(results));
+            findings.addAll(SnapshotVerification.verifyTombstones(store, results));
             findings.forEach(System.out::println);
             int intactCount =
                     results.stream().mapToInt(SnapshotVerification::intactCount).sum();

@@ -1,7 +1,5 @@
 package dev.attest.faults.simulation;
 
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.backup.Restoration;
@@ -20,10 +18,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** One simulated Kafka cluster with the workers of a job from {@code payments} to {@code totals}. Regions share the bucket. */
 final class Region {
@@ -38,7 +38,8 @@ final class Region {
     boolean isMirrorFirst;
 
     /** The restore's {@code --changelog}. */
-    @Nullable UUID selectedChangelogId;
+    @Nullable
+    UUID selectedChangelogId;
 
     private final History history;
     private final Map<Integer, List<Integer>> mirroredNumbersByTask = new HashMap<>();
@@ -62,7 +63,11 @@ final class Region {
 
     UUID getChangelogId() {
         String changelog = environment.getTopics().getChangelog();
-        return getCluster().describeTopics(List.of(changelog)).topics().get(changelog).id();
+        return getCluster()
+                .describeTopics(List.of(changelog))
+                .topics()
+                .get(changelog)
+                .id();
     }
 
     int getTaskCount() {
@@ -108,9 +113,11 @@ final class Region {
         return process.runCommand(acceptedHashes, recovery -> {
             recovery.setMirrorFirst(isMirrorFirst);
             try {
-                Restoration restoration = new Restoration(process, recovery, STORE, environment.bucket().connect(null));
+                Restoration restoration = new Restoration(
+                        process, recovery, STORE, environment.bucket().connect(null));
                 restoration.setChangelogId(selectedChangelogId);
-                restoration.restoreTasks(StateDisk.DIRECTORY, isSourceStopped, this::listStatuses, Duration.ofMinutes(5));
+                restoration.restoreTasks(
+                        StateDisk.DIRECTORY, isSourceStopped, this::listStatuses, Duration.ofMinutes(5));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.attest.api.Partitioner;
 import dev.attest.faults.simulation.history.Event;
-import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.PaymentsWorkload;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.Payments;
@@ -20,7 +19,6 @@ import dev.attest.recovery.ResultPolicy;
 import dev.attest.recovery.Resume;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.task.PhaseName;
-import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,41 +1,20 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.log.Topics;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.attest.api.Partitioner;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.StateDisk;
-import dev.attest.faults.simulation.workload.PaymentsWorkload;
-import dev.attest.payments.ImportBatch;
-import dev.attest.payments.Payments;
-import dev.attest.payments.Total;
+import dev.attest.log.Topics;
 import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.Plan;
-import dev.attest.recovery.MoveInput;
-import dev.attest.recovery.ResultPolicy;
-import dev.attest.recovery.Resume;
-import dev.attest.runtime.SnapshotSettings;
-import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of a failover of the payments job between simulated regions. */
 abstract class RegionTestBase {

@@ -1,15 +1,18 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.plan.AcceptanceRequiredException;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.backup.ErasureSteps;
+import dev.attest.backup.SnapshotVerification;
+import dev.attest.faults.simulation.workload.PaymentsWorkload;
+import dev.attest.plan.AcceptanceRequiredException;
 import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,7 +35,8 @@ class SnapshotLineageTest extends RegionTestBase {
                 .orElseThrow()
                 .key();
         byte[] payment = "{\"payment_id\":\"p\",\"amount_minor\":1,\"currency\":\"EUR\"}".getBytes(UTF_8);
-        staging.getCluster().append(new ProducerRecord<>(Region.INPUT, 0, run.scheduler.getEpochMs(), merchant, payment));
+        staging.getCluster()
+                .append(new ProducerRecord<>(Region.INPUT, 0, run.scheduler.getEpochMs(), merchant, payment));
         assertThat(ErasureSteps.eraseSubject(staging.createProcess(), merchant, Duration.ofMinutes(1)))
                 .hasSize(1);
         return staging;
@@ -57,8 +61,10 @@ class SnapshotLineageTest extends RegionTestBase {
     @Test
     void restoreOfAHealthyApplicationChangesNothing() {
         Region staging = startBothEnvironments();
-        processWithoutSnapshot(0);
+        run.source.stopWorkers();
         takeLaterSnapshot(staging);
+        processWithoutSnapshot(0);
+        run.source.startWorkers();
         restoreSourceInPlace();
     }
 
@@ -87,7 +93,8 @@ class SnapshotLineageTest extends RegionTestBase {
 
         assertThatThrownBy(this::restoreTasks)
                 .isInstanceOf(RefusalException.class)
-                .hasMessageContainingAll("--changelog", run.source.getChangelogId().toString());
+                .hasMessageContainingAll(
+                        "--changelog", run.source.getChangelogId().toString());
         assertThat(run.bucket.objects.keySet()).noneMatch(key -> key.endsWith(".takeover"));
 
         run.target.selectedChangelogId = run.source.getChangelogId();
@@ -105,7 +112,10 @@ class SnapshotLineageTest extends RegionTestBase {
         run.source.getCluster().append(((PaymentsWorkload) run.source.environment.workload()).createImport(0));
         takeSnapshot();
         run.stopSource();
-        assertThat(run.bucket.objects.keySet().removeIf(key -> key.endsWith(missingSuffix) && !earlierKeys.contains(key)))
+        assertThat(run.bucket
+                        .objects
+                        .keySet()
+                        .removeIf(key -> key.endsWith(missingSuffix) && !earlierKeys.contains(key)))
                 .isTrue();
 
         restoreTasks(expectPlan(Loss.Kind.MISSING_IMPORTS).computeHash());
@@ -131,9 +141,30 @@ class SnapshotLineageTest extends RegionTestBase {
         run.stopSource();
 
         assertThatThrownBy(this::restoreTasks)
-                .isInstanceOfSatisfying(AcceptanceRequiredException.class, e -> assertThat(e.getPlan().losses())
-                        .anyMatch(loss -> loss.description().contains("was on this cluster")));
+                .isInstanceOfSatisfying(
+                        AcceptanceRequiredException.class,
+                        e -> assertThat(e.getPlan().losses())
+                                .anyMatch(loss -> loss.description().contains("was on this cluster")));
         run.bucket.objects.putAll(replica);
         failOver();
+    }
+
+    @Test
+    void onlyTombstonesAreReadBelowErasures() throws IOException {
+        startBothEnvironments();
+        String tombstone = run.bucket.objects.ceilingKey("app/erasures/");
+        run.bucket.objects.put("app/erasures/", new byte[0]);
+        run.bucket.objects.put(tombstone + ".1.tmp", new byte[0]);
+        loseChangelog(run.source, /* losesControl= */ false);
+        restoreSourceInPlace();
+
+        var results = List.of(new SnapshotVerification(run.bucket.listTasks().get(0), 1, 1, List.of()));
+        assertThat(SnapshotVerification.verifyTombstones(run.bucket.connect(null), results))
+                .isEmpty();
+        run.bucket.objects.put(tombstone, new byte[20]);
+        assertThat(SnapshotVerification.verifyTombstones(run.bucket.connect(null), results))
+                .singleElement()
+                .asString()
+                .contains(tombstone);
     }
 }

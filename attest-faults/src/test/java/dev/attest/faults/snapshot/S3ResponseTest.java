@@ -26,7 +26,9 @@ class S3ResponseTest {
     void openStore() throws IOException {
         proxy = new S3Proxy(/* serverPort= */ 0);
         store = new S3Store(
-                URI.create("s3://bucket/"), () -> S3Server.createClientBuilder(proxy.getPort()), Duration.ofSeconds(30));
+                URI.create("s3://bucket/"),
+                () -> S3Server.createClientBuilder(proxy.getPort()),
+                Duration.ofSeconds(30));
     }
 
     @AfterEach
