@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * store that a definition {@linkplain Retirements retires}: they delete its entries, or move them to its successor.
  */
 public final class Agreement {
+    private final List<Logged<Definition>> epochs;
     private final List<Logged<Definition>> history;
     private final long offset;
     private final Definition definition;
@@ -43,11 +45,18 @@ public final class Agreement {
     /**
      * Derives the agreement.
      *
-     * @param history the definition of each epoch, oldest first; not empty
+     * @param epochs the definition of each epoch, oldest first; not empty
+     * @param history equals {@code epochs}, unless a recovery has replaced their beginning by the definitions of a state
      * @param identities their windows count too, because a worker of 0.1.0 has applied its own at once
      * @param proposed definitions that not all workers have. A longer window needs no new code, so it applies at once
      */
-    Agreement(List<Logged<Definition>> history, List<Identity> identities, List<Definition> proposed, long offset) {
+    Agreement(
+            List<Logged<Definition>> epochs,
+            List<Logged<Definition>> history,
+            List<Identity> identities,
+            List<Definition> proposed,
+            long offset) {
+        this.epochs = List.copyOf(epochs);
         this.history = List.copyOf(history);
         this.offset = offset;
         Map<String, Integer> generations = new HashMap<>();
@@ -118,7 +127,7 @@ public final class Agreement {
 
     /** Returns the number of definitions so far. */
     public int getEpoch() {
-        return history.size();
+        return epochs.size();
     }
 
     /** Returns the epoch in which the {@link CandidateSet} began. Under {@link Partitioner#ANY} keys get state unchecked, so a new set follows. */
@@ -131,7 +140,7 @@ public final class Agreement {
     }
 
     private boolean checksPartitioning(int epoch) {
-        return history.get(epoch - 1).value().partitioner() != Partitioner.ANY;
+        return epochs.get(epoch - 1).value().partitioner() != Partitioner.ANY;
     }
 
     /** Returns the offset of the control record that last changed the agreement. */
@@ -153,15 +162,28 @@ public final class Agreement {
     List<Definition> listDistinctDefinitions() {
         return IntStream.range(0, history.size())
                 .filter(index -> index == history.size() - 1
-                        || !history.get(index)
-                                .value()
-                                .hasSameParts(history.get(index + 1).value())
-                        || !history.get(index)
-                                .value()
-                                .retirements()
-                                .equals(history.get(index + 1).value().retirements()))
+                        || !isSameVersion(
+                                history.get(index).value(),
+                                history.get(index + 1).value()))
                 .mapToObj(index -> history.get(index).value())
                 .toList();
+    }
+
+    static boolean isSameVersion(Definition first, Definition second) {
+        return first.hasSameParts(second) && first.retirements().equals(second.retirements());
+    }
+
+    /** See {@link DefinitionHistory#isEquivalentTo}. */
+    boolean isEquivalentTo(Agreement other) {
+        return storedNames.equals(other.storedNames)
+                && storedStores.keySet().equals(other.storedStores.keySet())
+                && migratedStores.equals(other.migratedStores)
+                && droppedStoredNames.equals(other.droppedStoredNames)
+                && history.stream()
+                        .map(Logged::value)
+                        .allMatch(earlier -> earlier.topics().keySet().stream()
+                                .filter(earlier::isInput)
+                                .allMatch(topic -> other.definition.isInput(topic) || other.hasRemovedTopic(topic)));
     }
 
     /** Returns whether {@code topic} became an input after {@code commit}, whose claim offset can be of a former control topic. */
@@ -176,29 +198,28 @@ public final class Agreement {
 
     /** Returns whether a definition that matches {@code condition} was replaced after {@code commit}. */
     private boolean wasReplacedAfter(Predicate<Definition> condition, CommitHeader commit) {
-        int knownCount = ControlAttributes.parseDefinitions(commit).size();
-        if (knownCount == 0) {
-            return wasReplacedAfterOffset(condition, commit.claimOffset());
+        return streamReplacedDefinitions(commit).anyMatch(condition);
+    }
+
+    /** Returns the definitions that were replaced after {@code commit}, or all but the present one if that is null. */
+    public Stream<Definition> streamReplacedDefinitions(@Nullable CommitHeader commit) {
+        int knownCount = commit == null ? 1 : ControlAttributes.countDefinitions(commit);
+        if (commit != null && knownCount == 0) {
+            return streamReplacedAfterOffset(commit.claimOffset());
         }
         List<Definition> definitions = listDistinctDefinitions();
-        return definitions.stream()
-                .limit(definitions.size() - 1L)
-                .skip(knownCount - 1L)
-                .anyMatch(condition);
+        return definitions.stream().limit(definitions.size() - 1L).skip(knownCount - 1L);
     }
 
     /** Returns whether {@code topic} became an input after the control record at {@code controlOffset}. */
     public boolean isInputAddedAfter(String topic, long controlOffset) {
-        return wasReplacedAfterOffset(earlier -> !earlier.isInput(topic), controlOffset);
+        return streamReplacedAfterOffset(controlOffset).anyMatch(earlier -> !earlier.isInput(topic));
     }
 
-    private boolean wasReplacedAfterOffset(Predicate<Definition> condition, long controlOffset) {
-        for (int index = history.size() - 1; index > 0 && history.get(index).offset() > controlOffset; index--) {
-            if (condition.test(history.get(index - 1).value())) {
-                return true;
-            }
-        }
-        return false;
+    private Stream<Definition> streamReplacedAfterOffset(long controlOffset) {
+        return IntStream.range(1, history.size())
+                .filter(index -> history.get(index).offset() > controlOffset)
+                .mapToObj(index -> history.get(index - 1).value());
     }
 
     public boolean hasRemovedTopic(String topic) {

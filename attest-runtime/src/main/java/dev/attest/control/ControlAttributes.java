@@ -7,26 +7,28 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Copies into a task's commits what its state depends on in the control topic, so that a repin can restore it. */
+/** Copies into a task's commits what its state depends on in the control topic, so that a recovery can restore it. */
 public final class ControlAttributes {
     private static final String LEVEL_ATTRIBUTE = "feature-level";
     private static final String DEFINITIONS_ATTRIBUTE = "definitions";
+    private static final String TASK_COUNT_ATTRIBUTE = "task-count";
     private static final int VERSION = 1;
 
     /** Empty while the topics and stores have never changed. */
     private final String encodedDefinitions;
 
-    public ControlAttributes(Agreement agreement) {
+    private final int taskCount;
+
+    public ControlAttributes(Agreement agreement, int taskCount) {
+        this.taskCount = taskCount;
         List<Definition> definitions = agreement.listDistinctDefinitions();
         encodedDefinitions = definitions.size() == 1
                 ? ""
                 : definitions.stream()
-                        .map(definition ->
-                                ControlCodec.encodeValue(new ControlRecord.Proposal(0, new UUID(0, 0), definition)))
+                        .map(DefinitionHistory::encodeDefinition)
                         .map(Base64.getEncoder()::encodeToString)
                         .collect(Collectors.joining(";"));
     }
@@ -36,6 +38,7 @@ public final class ControlAttributes {
         SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
         if (level.isAtLeast(FeatureLevel.LEVEL_3)) {
             attributes.put(LEVEL_ATTRIBUTE, Integer.toString(level.getNumber()));
+            attributes.put(TASK_COUNT_ATTRIBUTE, Integer.toString(taskCount));
         }
         if (encodedDefinitions.isEmpty()) {
             attributes.remove(DEFINITIONS_ATTRIBUTE);
@@ -69,9 +72,36 @@ public final class ControlAttributes {
                 ? List.of()
                 : Stream.of(value.split(";", -1))
                         .skip(2)
-                        .map(part -> ((ControlRecord.Proposal) ControlCodec.decodeValue(
-                                        Base64.getDecoder().decode(part)))
-                                .definition())
+                        .map(Base64.getDecoder()::decode)
+                        .map(DefinitionHistory::decodeDefinition)
                         .toList();
+    }
+
+    /** Returns the number of distinct definitions up to {@code commit}, or 0 if it does not show that. */
+    public static int countDefinitions(CommitHeader commit) {
+        if (commit.progress().attributes().containsKey(DEFINITIONS_ATTRIBUTE)) {
+            return parseDefinitions(commit).size();
+        }
+        // Every release that runs at level 4 writes the attribute after a change.
+        return getLevelNumber(commit) >= FeatureLevel.LEVEL_4.getNumber() ? 1 : 0;
+    }
+
+    /** Returns {@code progress}, which is derived from {@code source}, for a commit of that state under the claim at {@code claimOffset}. */
+    public static InputProgress moveDefinitions(InputProgress progress, CommitHeader source, long claimOffset) {
+        String value = source.progress().attributes().get(DEFINITIONS_ATTRIBUTE);
+        if (value == null || hasStaleDefinitions(source)) {
+            return progress;
+        }
+        SortedMap<String, String> attributes = new TreeMap<>(progress.attributes());
+        attributes.put(
+                DEFINITIONS_ATTRIBUTE,
+                formatPrefix(claimOffset)
+                        + value.substring(formatPrefix(source.claimOffset()).length()));
+        return progress.withAttributes(attributes);
+    }
+
+    /** Returns the application's task count at {@code commit}, or 0 if it does not state that. */
+    public static int getTaskCount(CommitHeader commit) {
+        return Integer.parseInt(commit.progress().attributes().getOrDefault(TASK_COUNT_ATTRIBUTE, "0"));
     }
 }

@@ -120,6 +120,8 @@ public final class ControlCodec {
     private static final TaggedFields.Tag DEFINITION_RETIREMENTS = TaggedFields.Tag.createOptional(2);
     private static final RecordCodec<Retirements> RETIREMENTS_CODEC = new RecordCodec<>(Retirements.class);
 
+    private static final TaggedFields.Tag RESTORED_HISTORY = TaggedFields.Tag.createRequired(4);
+
     private record HaltDetails(HaltCause cause, RecoveryState recovery) {}
 
     private ControlCodec() {}
@@ -293,6 +295,9 @@ public final class ControlCodec {
         } else if (record instanceof Proposal proposal) {
             writer.writeLong(PROPOSAL).writeLong(proposal.epoch()).writeUuid(proposal.nonce());
             writeDefinition(writer, proposal.definition());
+            proposal.restored()
+                    .ifPresent(history ->
+                            writer.writeTagged(RESTORED_HISTORY, field -> field.writeBytes(history.encode())));
         } else if (record instanceof Endpoint endpoint) {
             writer.writeLong(ENDPOINT)
                     .writeWorker(endpoint.worker())
@@ -462,7 +467,7 @@ public final class ControlCodec {
             case PROPOSAL -> new Proposal(reader.readCount(), reader.readUuid(), readDefinition(reader));
             default -> throw new UnsupportedFormatException("control record has unknown type " + type);
         };
-        reader.checkEnd();
+        reader.checkEnd(RESTORED_HISTORY);
         if (record instanceof Halt halt) {
             return reader.readTagged(HALT_DETAILS, field -> HALT_CODEC.decode(field.readBytes()))
                     .map(details -> new Halt(halt.partition(), halt.reason(), details.cause(), details.recovery()))
@@ -489,7 +494,11 @@ public final class ControlCodec {
                     member.worker(), member.name(), member.maxLevel(), addTaggedFields(member.definition(), reader));
         }
         if (record instanceof Proposal proposal) {
-            return new Proposal(proposal.epoch(), proposal.nonce(), addTaggedFields(proposal.definition(), reader));
+            return new Proposal(
+                    proposal.epoch(),
+                    proposal.nonce(),
+                    addTaggedFields(proposal.definition(), reader),
+                    reader.readTagged(RESTORED_HISTORY, field -> DefinitionHistory.decode(field.readBytes())));
         }
         if (record instanceof PartitionerRevocation revocation) {
             return new PartitionerRevocation(

@@ -12,6 +12,7 @@ import dev.attest.store.StoreDefinition;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
@@ -144,8 +145,18 @@ public sealed interface ControlRecord {
         }
     }
 
-    /** Proposes the application's definition number {@code epoch}. The first proposal of each epoch counts. */
-    record Proposal(int epoch, UUID nonce, Definition definition) implements ControlRecord {}
+    /**
+     * Proposes the application's definition number {@code epoch}. The first proposal of each epoch counts.
+     *
+     * @param restored replaces the definitions so far by those of a restored state, and ends with {@code definition}. It needs
+     *     feature level 5
+     */
+    record Proposal(int epoch, UUID nonce, Definition definition, Optional<DefinitionHistory> restored)
+            implements ControlRecord {
+        public Proposal(int epoch, UUID nonce, Definition definition) {
+            this(epoch, nonce, definition, Optional.empty());
+        }
+    }
 
     /**
      * The peer port of one worker process.

@@ -53,6 +53,7 @@ public final class ControlState implements ControlView {
     private final Erasures erasures = new Erasures();
     private final InputStarts inputStarts = new InputStarts();
     private final Endpoints endpoints = new Endpoints();
+    private final List<Logged<Definition>> epochs = new ArrayList<>();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
     private volatile List<Identity> identities = List.of();
     private volatile List<Logged<LeaderHeartbeatRecord>> leaderHeartbeats = List.of();
@@ -229,13 +230,8 @@ public final class ControlState implements ControlView {
         } else if (record instanceof ControlRecord.Member member) {
             roster.setMember(member.worker(), isLive ? member : null);
         } else if (record instanceof ControlRecord.Proposal proposal) {
-            if (isLive && proposal.epoch() == definitions.size() + 1) {
-                inputStarts.applyDefinition(
-                        definitions.isEmpty()
-                                ? null
-                                : definitions.get(definitions.size() - 1).value(),
-                        proposal.definition());
-                definitions.add(new Logged<>(proposal.definition(), logged.offset()));
+            if (isLive && proposal.epoch() == epochs.size() + 1) {
+                applyProposal(proposal, logged.offset());
             }
         } else if (record instanceof ControlRecord.InputStart start) {
             inputStarts.applyRecord(start);
@@ -253,6 +249,23 @@ public final class ControlState implements ControlView {
         }
     }
 
+    private void applyProposal(ControlRecord.Proposal proposal, long offset) {
+        DefinitionHistory restored = proposal.restored().orElse(null);
+        epochs.add(new Logged<>(proposal.definition(), offset));
+        if (restored == null) {
+            inputStarts.applyDefinition(
+                    definitions.isEmpty()
+                            ? null
+                            : definitions.get(definitions.size() - 1).value(),
+                    proposal.definition());
+            definitions.add(new Logged<>(proposal.definition(), offset));
+        } else {
+            inputStarts.applyRestoredHistory(restored);
+            definitions.clear();
+            restored.definitions().forEach(definition -> definitions.add(new Logged<>(definition, offset)));
+        }
+    }
+
     private static boolean mayChangeAgreement(ControlRecord record) {
         return record instanceof Identity
                 || record instanceof ControlRecord.Proposal
@@ -264,7 +277,7 @@ public final class ControlState implements ControlView {
             return;
         }
         Agreement previous = agreement;
-        Agreement next = new Agreement(definitions, identities, roster.listDefinitions(), offset);
+        Agreement next = new Agreement(epochs, definitions, identities, roster.listDefinitions(), offset);
         if (previous == null
                 || previous.getEpoch() != next.getEpoch()
                 || !previous.getDefinition().equals(next.getDefinition())) {

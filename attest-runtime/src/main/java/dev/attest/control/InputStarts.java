@@ -1,7 +1,9 @@
 package dev.attest.control;
 
 import dev.attest.control.ControlRecord.InputStart;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputStarts {
     private final Map<String, InputStart> proposed = new ConcurrentHashMap<>();
     private final Map<String, InputStart> agreed = new ConcurrentHashMap<>();
+    private final Set<InputStart> restored = ConcurrentHashMap.newKeySet();
 
     void applyRecord(InputStart start) {
         proposed.put(start.topic(), start);
@@ -21,6 +24,24 @@ public final class InputStarts {
                 agreed.compute(topic, (name, former) -> proposed.remove(name));
             }
         }
+    }
+
+    /** The workers' start of an input that {@code history} lacks applies once their definition follows it. */
+    void applyRestoredHistory(DefinitionHistory history) {
+        for (InputStart start : List.copyOf(agreed.values())) {
+            if (!history.getLast().isInput(start.topic())) {
+                proposed.putIfAbsent(start.topic(), start);
+                agreed.remove(start.topic());
+            }
+        }
+        restored.addAll(history.starts());
+        history.starts().forEach(start -> agreed.put(start.topic(), start));
+    }
+
+    /** Returns the start that {@code topic} has or would get, unless that is its oldest record or a recovery has restored it. */
+    public @Nullable InputStart findResolvedStart(String topic) {
+        InputStart start = agreed.containsKey(topic) ? agreed.get(topic) : proposed.get(topic);
+        return start == null || start.partitions().isEmpty() || restored.contains(start) ? null : start;
     }
 
     /** Returns whether a definition that adds {@code topic} now would skip records of it. */

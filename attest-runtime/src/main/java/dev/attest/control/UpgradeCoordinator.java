@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,18 +47,22 @@ public final class UpgradeCoordinator {
     private final Supplier<UUID> nonces;
     private final Reconciler reconciler;
     private final StageRemovalCheck stages;
+    private final Predicate<Definition> pollIntent;
     private final Map<WorkerId, Long> absentSinceMs = new HashMap<>();
     private long observingSinceMs = Long.MAX_VALUE;
     private long nextDecisionMs = Long.MIN_VALUE;
     private long nextErrorLogMs = Long.MIN_VALUE;
 
+    /** @param pollIntent returns true once a restore would know that the given definition can have followed the agreed one */
     public UpgradeCoordinator(
             Definition own,
             ControlWriter writer,
             ControlView control,
             Scheduling scheduling,
             Supplier<UUID> nonces,
-            StageRemovalCheck stages) {
+            StageRemovalCheck stages,
+            Predicate<Definition> pollIntent) {
+        this.pollIntent = pollIntent;
         this.stages = stages;
         this.own = own;
         this.control = control;
@@ -195,10 +200,16 @@ public final class UpgradeCoordinator {
         if (!next.equals(agreed)
                 && agreement.findConflict(own) == null
                 && permitsStoreRemoval(agreed, differing)
+                && (!removesStoreOrInput(agreed, next) || pollIntent.test(next))
                 && stages.permitsChange(agreed, next)) {
             LOGGER.warn("All workers have a new definition, which {}", next.describeChange(agreed));
             reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), next));
         }
+    }
+
+    private static boolean removesStoreOrInput(Definition agreed, Definition next) {
+        return !agreed.stores().values().stream().allMatch(next::hasStore)
+                || agreed.topics().keySet().stream().anyMatch(topic -> agreed.isInput(topic) && !next.isInput(topic));
     }
 
     /** Each former state directory has a member record, so {@code differing} can exceed {@code presentCount} without a fault. */

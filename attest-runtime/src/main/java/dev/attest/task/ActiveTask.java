@@ -137,7 +137,8 @@ final class ActiveTask implements Participant {
                 context.program().getTopics().inputs().stream()
                         .filter(topic -> last != null && agreement.isInputAddedAfter(topic, last.header()))
                         .toList());
-        controlAttributes = new ControlAttributes(agreement);
+        controlAttributes = new ControlAttributes(
+                agreement, context.monitor().getChangelog().getPartitionCount());
 
         level = context.ownership().control().getFeatureLevel();
         internalStores = Stream.concat(

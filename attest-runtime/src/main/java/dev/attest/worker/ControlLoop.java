@@ -32,6 +32,7 @@ import dev.attest.runtime.Clock;
 import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
+import dev.attest.snapshot.ContextWriter;
 import dev.attest.snapshot.RestoreSignal;
 import dev.attest.snapshot.RestoreWatch;
 import dev.attest.snapshot.TakeoverWatch;
@@ -68,6 +69,7 @@ final class ControlLoop extends Loop {
     private final ControlReader control;
     private final ControlNotifier notifier;
     private final UpgradeCoordinator upgrades;
+    private final ContextWriter contextWriter;
     private final ErasureCalls erasures;
     private final OlderWorkerCheck olderWorkers;
     private final WorkerContext context;
@@ -140,7 +142,14 @@ final class ControlLoop extends Loop {
                 claim -> ClaimRemoval.startWithFence(claim, ownership, this)::pollTombstone,
                 this);
 
-        upgrades = new UpgradeCoordinator(definition, ownership.writer(), control, this, nonces, stageRemoval);
+        contextWriter = new ContextWriter(
+                environment.snapshots(),
+                settings.applicationId(),
+                control,
+                () -> monitor.getChangelog().id(),
+                this);
+        upgrades = new UpgradeCoordinator(
+                definition, ownership.writer(), control, this, nonces, stageRemoval, contextWriter::pollIntent);
         PartitionMonitor partitionMonitor = new PartitionMonitor(log, environment.clock()::getMonotonicMs);
         context = new WorkerContext(
                 settings,
@@ -294,6 +303,9 @@ final class ControlLoop extends Loop {
             if (context.monitor().getFault() == null) {
                 upgrades.poll(placement::listLiveWorkers);
                 erasures.poll();
+                if (placement.isCoordinator()) {
+                    contextWriter.pollAgreement();
+                }
             }
         }
         pollRestoreSignal();

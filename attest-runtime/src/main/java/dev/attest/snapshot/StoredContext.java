@@ -1,0 +1,73 @@
+package dev.attest.snapshot;
+
+import dev.attest.control.DefinitionHistory;
+import dev.attest.objectstore.ObjectContent;
+import dev.attest.objectstore.ObjectStore;
+import dev.attest.store.error.CorruptionException;
+import dev.attest.store.io.RecordCodec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/**
+ * An application's definitions in the snapshot store, for the restore of a state that precedes the last of them.
+ *
+ * @param isIntent whether it was written before the proposal of the last definition, which can have failed
+ */
+public record StoredContext(
+        UUID changelogId, List<UUID> replacedChangelogs, DefinitionHistory history, boolean isIntent) {
+    private static final Pattern NAME = Pattern.compile(StoredTask.CHANGELOG_ID_PATTERN + "-\\d+(-intent)?");
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Encoded(UUID changelogId, List<UUID> replacedChangelogs, byte[] history, boolean isIntent) {}
+
+    private static final RecordCodec<Encoded> CODEC = new RecordCodec<>(Encoded.class);
+
+    private static String formatPrefix(String applicationId) {
+        return applicationId + "/contexts/";
+    }
+
+    /** Blocks. */
+    public void writeTo(ObjectStore store, String applicationId) throws IOException {
+        store.putObject(
+                formatPrefix(applicationId) + changelogId + "-" + history.getLength() + (isIntent ? "-intent" : ""),
+                ObjectContent.fromBytes(
+                        CODEC.encode(new Encoded(changelogId, replacedChangelogs, history.encode(), isIntent))));
+    }
+
+    /** Blocks. */
+    public static List<StoredContext> readAll(ObjectStore store, String applicationId) throws IOException {
+        String prefix = formatPrefix(applicationId);
+        List<StoredContext> contexts = new ArrayList<>();
+        for (Map.Entry<String, Long> object : store.listObjects(prefix).entrySet()) {
+            if (!NAME.matcher(object.getKey().substring(prefix.length())).matches()) {
+                continue;
+            }
+            try (InputStream input = store.openObject(object.getKey(), 0, object.getValue())) {
+                Encoded encoded = CODEC.decode(input.readAllBytes());
+                contexts.add(new StoredContext(
+                        encoded.changelogId,
+                        encoded.replacedChangelogs,
+                        DefinitionHistory.decode(encoded.history),
+                        encoded.isIntent));
+            } catch (CorruptionException e) {
+                throw new IOException(
+                        "the object " + object.getKey()
+                                + " is damaged, or was replaced during the read. Run the command"
+                                + " again. If it stays damaged, delete it: a change of the job after the last snapshot is"
+                                + " then unknown",
+                        e);
+            }
+        }
+        return contexts;
+    }
+
+    /** Returns whether this is of the changelog {@code id}, or of one that a restore has derived from it. */
+    public boolean continuesChangelog(UUID id) {
+        return changelogId.equals(id) || replacedChangelogs.contains(id);
+    }
+}
