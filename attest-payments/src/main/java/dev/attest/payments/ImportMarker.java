@@ -28,6 +28,11 @@ public record ImportMarker(long importId, long expiryMs) {
         return new ImportMarker(importId, Long.MIN_VALUE);
     }
 
+    /** Returns the key of a task's open markers in the store of the {@link ImportLedger}. It is shorter than that of any total. */
+    public static byte[] getStoreKey() {
+        return new byte[] {0};
+    }
+
     public byte[] encodeKey() {
         return encodeMarkers(List.of(this));
     }
@@ -50,7 +55,7 @@ public record ImportMarker(long importId, long expiryMs) {
     }
 
     /** Returns a mutable list. */
-    static List<ImportMarker> decodeMarkers(byte[] bytes) {
+    public static List<ImportMarker> decodeMarkers(byte[] bytes) {
         if (bytes.length % SIZE_BYTES != 1 || bytes[0] != FORMAT_VERSION) {
             throw new IllegalArgumentException("import markers of " + bytes.length
                     + " bytes are malformed or not of format version " + FORMAT_VERSION);

@@ -7,9 +7,6 @@ import java.util.List;
 
 /** The imports that are open in one task. They are part of its state, so a new owner needs no request to know them. */
 final class OpenImports {
-    /** In {@link Payments#IMPORTED_TOTALS}; shorter than the key of any total. */
-    private static final byte[] STORE_KEY = {0};
-
     private final TaskContext task;
     private final KeyValueStore<byte[], byte[]> store;
     private final List<ImportMarker> markers;
@@ -17,7 +14,7 @@ final class OpenImports {
     OpenImports(TaskContext task) {
         this.task = task;
         store = task.getKeyValueStore(Payments.IMPORTED_TOTALS);
-        byte[] stored = store.get(STORE_KEY);
+        byte[] stored = store.get(ImportMarker.getStoreKey());
         markers = stored == null ? new ArrayList<>() : ImportMarker.decodeMarkers(stored);
     }
 
@@ -25,7 +22,7 @@ final class OpenImports {
         markers.removeIf(marker -> marker.importId() == update.importId());
         markers.add(update.extendFrom(task.getStreamTimeMs()));
         markers.removeIf(marker -> !marker.isOpen(task.getStreamTimeMs()));
-        store.put(STORE_KEY, markers.isEmpty() ? null : ImportMarker.encodeMarkers(markers));
+        store.put(ImportMarker.getStoreKey(), markers.isEmpty() ? null : ImportMarker.encodeMarkers(markers));
     }
 
     boolean isAnyOpen() {

@@ -6,6 +6,7 @@ import dev.attest.control.ControlWriter;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.payments.ImportLedger;
+import dev.attest.payments.ImportMarker;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.Request;
@@ -20,18 +21,41 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /** Sends records to the tasks of one application, and reads their effect from its changelog. */
 public final class ApplicationTasks implements AutoCloseable {
+    /** A task writes both entries in each commit that covers a marker. */
+    private static final class ImportState {
+        ImportLedger ledger = ImportLedger.decodeValue(null);
+        List<ImportMarker> markers = List.of();
+
+        void applyCommit(CommittedRecord commit) {
+            byte[] ledgerValue =
+                    KeyValueReplay.findWrittenValue(commit, ImportLedger.STORE_NAME, ImportLedger.getStoreKey());
+            if (ledgerValue != null) {
+                ImportLedger previous = ledger;
+                ledger = ImportLedger.decodeValue(ledgerValue);
+                if (previous.markerOffset() >= 0 && previous.markerOffset() != ledger.markerOffset()) {
+                    markers = List.of();
+                }
+            }
+            byte[] markersValue =
+                    KeyValueReplay.findWrittenValue(commit, ImportLedger.STORE_NAME, ImportMarker.getStoreKey());
+            if (markersValue != null) {
+                markers = ImportMarker.decodeMarkers(markersValue);
+            }
+        }
+    }
+
     private final Cluster cluster;
     private final String applicationId;
     private final TopicView importTopic;
@@ -173,6 +197,18 @@ public final class ApplicationTasks implements AutoCloseable {
 
     /** Returns each task's current ledger. */
     List<ImportLedger> readLedgers() {
+        return readImportStates().stream().map(state -> state.ledger).toList();
+    }
+
+    /** Returns the imports that are open in any task, whichever command or release has opened them. */
+    Set<Long> readOpenImportIds() {
+        return readImportStates().stream()
+                .flatMap(state -> state.markers.stream())
+                .map(ImportMarker::importId)
+                .collect(Collectors.toSet());
+    }
+
+    private List<ImportState> readImportStates() {
         // The end of the log can be inside a commit record, so a read starts at a complete one.
         List<Long> startOffsets = readTasks(task -> {
             CommittedRecord last = changelog.findLastCommit(task);
@@ -182,15 +218,13 @@ public final class ApplicationTasks implements AutoCloseable {
         var unused = readProgress();
         // After a truncation, a later commit has the ledger.
         return readTasks(task -> changelog.retryAfterTruncation(task, () -> {
-            AtomicReference<byte @Nullable []> value = new AtomicReference<>();
+            ImportState state = new ImportState();
             changelog.readCommits(
                     task,
                     Math.max(startOffsets.get(task), changelog.getOffsets(task).start()),
                     0,
-                    commit -> Optional.ofNullable(KeyValueReplay.findWrittenValue(
-                                    commit, ImportLedger.STORE_NAME, ImportLedger.getStoreKey()))
-                            .ifPresent(value::set));
-            return ImportLedger.decodeValue(value.get());
+                    state::applyCommit);
+            return state;
         }));
     }
 

@@ -33,7 +33,10 @@ public interface Cluster {
     /** Like {@link #openLog}, for a log that can fence sessions. */
     Log openWritingLog(String applicationId);
 
-    /** Returns an idempotent producer, once every partition of {@code topic} has a leader. The caller closes it. */
+    /**
+     * Returns an idempotent producer, once every partition of {@code topic} has a leader. Its records do not expire, so the
+     * caller limits its waits. The caller closes it.
+     */
     Producer<byte[], byte[]> openProducer(TopicView topic);
 
     /** Returns the topic IDs by name. */

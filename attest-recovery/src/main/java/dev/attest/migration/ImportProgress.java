@@ -86,6 +86,10 @@ final class ImportProgress {
         return endOffsets.get(partition);
     }
 
+    Duration getTimeout() {
+        return timeout;
+    }
+
     Clock getClock() {
         return clock;
     }

@@ -180,9 +180,12 @@ final class ImportReceipts {
                 .toList();
     }
 
+    static List<String> listUnfinishedNames(Map<String, String> properties) {
+        return listReceipts(properties).stream().map(Receipt::name).sorted().toList();
+    }
+
     static void requireFinishedImports(Map<String, String> properties) {
-        List<String> names =
-                listReceipts(properties).stream().map(Receipt::name).sorted().toList();
+        List<String> names = listUnfinishedNames(properties);
         if (!names.isEmpty()) {
             throw new ConfigurationException("An import is running, was killed or has failed: " + names.size()
                     + " file(s) are incomplete: "
@@ -244,7 +247,7 @@ final class ImportReceipts {
                 + (names.size() > MAX_LISTED_COUNT ? " and others" : "");
     }
 
-    private static String formatName(Path file) {
+    static String formatName(Path file) {
         return abbreviateName(ImportRun.File.formatName(file));
     }
 

@@ -8,6 +8,8 @@ import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,12 +33,20 @@ public final class ImportSession implements AutoCloseable {
     private final Producer<byte[], byte[]> producer;
     private final String topic;
     private final ImportProgress progress;
+    private final UnconfirmedWrites writes;
     private final AtomicReference<Exception> failure = new AtomicReference<>();
 
     ImportSession(Producer<byte[], byte[]> producer, String topic, ImportProgress progress) {
         this.producer = producer;
         this.topic = topic;
         this.progress = progress;
+        writes = new UnconfirmedWrites(
+                progress.getPartitionCount(), computeKafkaTimeout(progress.getTimeout()), progress.getClock());
+    }
+
+    /** Returns how long Kafka may make no progress, given the {@code timeout} of the workers. An election must fit in it. */
+    public static Duration computeKafkaTimeout(Duration timeout) {
+        return Collections.max(List.of(timeout, DEFAULT_TIMEOUT));
     }
 
     /** @param timeout how long the workers may make no progress */
@@ -72,6 +82,13 @@ public final class ImportSession implements AutoCloseable {
      * @return for each partition, the offset after the opening marker
      */
     public long[] runImport(long importId, Jobs.Job sender) throws IOException, InterruptedException {
+        return runImport(importId, Map.of(), sender);
+    }
+
+    /** Like {@link #runImport(long, Jobs.Job)}. The ledgers have {@code properties} whenever the import is open. */
+    long[] runImport(long importId, Map<String, String> properties, Jobs.Job sender)
+            throws IOException, InterruptedException {
+        sendProperties(properties);
         broadcastMarker(ImportMarker.createOpening(importId, progress.getClock().getEpochMs()));
         long[] startOffsets = IntStream.range(0, getPartitionCount())
                 .mapToLong(progress::getEndOffset)
@@ -83,6 +100,7 @@ public final class ImportSession implements AutoCloseable {
             // Both throw after a failed write, whose batch could still arrive behind the marker.
             flushBatches();
             broadcastMarker(ImportMarker.createClosing(importId));
+            sendProperties(ImportReceipts.clearProperties(properties.keySet()));
         }
         progress.waitUntilApplied("All rows are in topic " + topic);
         return startOffsets;
@@ -145,7 +163,11 @@ public final class ImportSession implements AutoCloseable {
     /** Returns once Kafka has confirmed every batch so far. */
     void flushBatches() {
         throwFailure();
-        producer.flush();
+        try {
+            writes.waitForAnswers();
+        } catch (TimeoutException e) {
+            failure.compareAndSet(null, e);
+        }
         throwFailure();
     }
 
@@ -163,15 +185,30 @@ public final class ImportSession implements AutoCloseable {
 
     private void sendRecord(int partition, byte @Nullable [] key, ImportBatch batch) {
         throwFailure();
-        var unused = producer.send(
-                new ProducerRecord<>(topic, partition, batch.getTimestampMs(), key, batch.toByteArray()),
-                (metadata, error) -> {
-                    if (error == null) {
-                        progress.recordWrite(partition, metadata.offset());
-                    } else {
-                        failure.compareAndSet(null, error);
-                    }
-                });
+        try {
+            writes.recordSend(partition);
+        } catch (TimeoutException e) {
+            failure.compareAndSet(null, e);
+            throwFailure();
+        }
+        boolean isQueued = false;
+        try {
+            var unused = producer.send(
+                    new ProducerRecord<>(topic, partition, batch.getTimestampMs(), key, batch.toByteArray()),
+                    (metadata, error) -> {
+                        if (error == null) {
+                            progress.recordWrite(partition, metadata.offset());
+                        } else {
+                            failure.compareAndSet(null, error);
+                        }
+                        writes.recordAnswer(partition);
+                    });
+            isQueued = true;
+        } finally {
+            if (!isQueued) {
+                writes.cancelSend(partition);
+            }
+        }
     }
 
     private void throwFailure() {
@@ -179,7 +216,7 @@ public final class ImportSession implements AutoCloseable {
         if (error instanceof TimeoutException) {
             throw new KafkaException(
                     "Kafka has stopped confirming writes to topic " + topic
-                            + ". Check the brokers, then run this command again. The client reported: "
+                            + ". Check the brokers, then run this command again. Cause: "
                             + error.getMessage(),
                     error);
         }

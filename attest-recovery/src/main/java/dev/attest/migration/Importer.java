@@ -13,15 +13,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +91,7 @@ public final class Importer {
         output.println("The workers have committed all rows.");
     }
 
-    /** Lets a cut-over pass without the unsent rows of failed imports from the paths of {@code request}. */
+    /** Closes the failed imports from the paths of {@code request}, and lets a cut-over pass without their unsent rows. */
     public static void abandonFiles(Cluster cluster, Request request, PrintWriter output) {
         try (var tasks = new ApplicationTasks(cluster, request.applicationId(), request.timeout(), output)) {
             new Importer(request, tasks, output).clearReceipts();
@@ -194,7 +197,8 @@ public final class Importer {
             // A cut-over must also see a run that ends while it waits for a task.
             sendUnfinishedReceipts(importId, /* isCutoverPending= */ true);
         }
-        long[] startOffsets = session.runImport(importId, () -> {
+        Map<String, String> owners = mayAwaitCutover ? Map.of() : ImportOwners.createProperties(importId, files);
+        long[] startOffsets = session.runImport(importId, owners, () -> {
             TaskPhases phases = new TaskPhases(input, tasks.readProgress());
             requireNoReplay(phases);
             if (!mayAwaitCutover) {
@@ -295,10 +299,19 @@ public final class Importer {
         if (otherImportIds.removeIf(id -> id == importId)) {
             receipts.putAll(ImportReceipts.createClosed(importId));
         }
+        // An earlier run can have had the same content at another path.
+        receipts.putAll(ImportReceipts.clearProperties(
+                ImportOwners.selectProperties(importId, properties).keySet()));
         session.sendProperties(receipts);
         session.waitForAllTasks();
         closeImports(otherImportIds);
         tasks.confirmPositions();
+        for (long otherId : ImportOwners.listImportIds(properties)) {
+            Map<String, String> owners = ImportOwners.selectProperties(otherId, properties);
+            if (otherId != importId && !owners.isEmpty()) {
+                output.println(ImportOwners.describeOpenImport(owners.values()));
+            }
+        }
     }
 
     private void clearReceipts() {
@@ -307,11 +320,41 @@ public final class Importer {
             Map<String, String> receipts = ImportReceipts.createAbandoned(files, properties);
             session.sendProperties(receipts);
             session.waitForAllTasks();
-            closeImports(ImportReceipts.listOpenImports(properties));
+            int closedCount = closeAbandonedImports(ImportReceipts.listOpenImports(properties));
             recorder.markSucceeded(List.of());
-            output.println(
-                    "Abandoned " + receipts.size() + " incomplete file(s). Rows that were sent remain imported.");
+            output.println("Abandoned " + receipts.size() + " incomplete file(s), and closed " + closedCount
+                    + " import(s). Rows that were sent remain imported.");
         }
+    }
+
+    /**
+     * Closes each import that has one of the files. One without {@link ImportOwners}, as before a cut-over, can belong to any
+     * incomplete file. A run's properties precede its marker, so they are read last.
+     *
+     * @return the number of imports that were open
+     */
+    private int closeAbandonedImports(List<Long> recordedIds) {
+        Set<Long> openIds = tasks.readOpenImportIds();
+        Map<String, String> properties = tasks.readProperties();
+        List<String> unfinishedNames = ImportReceipts.listUnfinishedNames(properties);
+        Set<String> names = files.stream().map(ImportReceipts::formatName).collect(Collectors.toSet());
+        Set<Long> importIds = new TreeSet<>(openIds);
+        importIds.addAll(recordedIds);
+        importIds.addAll(ImportOwners.listImportIds(properties));
+        int closedCount = 0;
+        for (long importId : importIds) {
+            Map<String, String> owners = ImportOwners.selectProperties(importId, properties);
+            if (owners.isEmpty() ? unfinishedNames.isEmpty() : !Collections.disjoint(owners.values(), names)) {
+                session.closeImport(importId);
+                session.sendProperties(ImportReceipts.createClosed(importId));
+                session.sendProperties(ImportReceipts.clearProperties(owners.keySet()));
+                closedCount += openIds.contains(importId) ? 1 : 0;
+            } else if (openIds.contains(importId)) {
+                output.println(ImportOwners.describeOpenImport(owners.isEmpty() ? unfinishedNames : owners.values()));
+            }
+        }
+        session.waitForAllTasks();
+        return closedCount;
     }
 
     /**

@@ -9,8 +9,10 @@ import dev.attest.runtime.Clock;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,5 +51,43 @@ class ImportSessionTest {
                 .hasSize(expectedBatchCount);
         assertThat(producer.history().get(expectedBatchCount + 1).key())
                 .isEqualTo(ImportMarker.createClosing(7).encodeKey());
+    }
+
+    /** Each write takes a minute, so the last one has waited for far longer than the timeout. */
+    @Test
+    void writesTimeOutOnlyWhileTheirPartitionConfirmsNone() {
+        AtomicLong nowMs = new AtomicLong();
+        Clock clock = new Clock() {
+            @Override
+            public long getMonotonicMs() {
+                return nowMs.get();
+            }
+
+            @Override
+            public long getEpochMs() {
+                return nowMs.get();
+            }
+        };
+        var producer = new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
+        ImportSession session = new ImportSession(
+                producer,
+                "import",
+                new ImportProgress(
+                        1,
+                        () -> new ImportProgress.Positions(new long[1], false),
+                        Duration.ofMinutes(10),
+                        clock,
+                        durationMs -> {},
+                        new PrintWriter(Writer.nullWriter())));
+        for (int count = 0; count < 30; count++) {
+            session.sendBatch(0, new ImportBatch());
+            session.sendBatch(0, new ImportBatch());
+            nowMs.addAndGet(60_000);
+            producer.completeNext();
+        }
+        nowMs.addAndGet(600_001);
+
+        assertThatThrownBy(session::flushBatches)
+                .hasMessageContainingAll("stopped confirming writes", "none of 30 write(s) for 600 s");
     }
 }

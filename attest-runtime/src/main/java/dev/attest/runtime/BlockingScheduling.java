@@ -8,26 +8,37 @@ import java.util.function.BooleanSupplier;
 
 /** Lets a tool drive state machines on the thread that creates it. */
 public final class BlockingScheduling implements Scheduling {
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
     private static final long POLL_INTERVAL_MS = 20;
 
     private final Thread thread = Thread.currentThread();
     private final Clock clock;
     private final Runnable pause;
+    private final Duration timeout;
 
     public BlockingScheduling() {
-        this(Clock.SYSTEM, () -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS)));
+        this(DEFAULT_TIMEOUT);
+    }
+
+    /** {@code timeout} limits each wait. */
+    public BlockingScheduling(Duration timeout) {
+        this(Clock.SYSTEM, () -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS)), timeout);
     }
 
     /** {@code pause} lets a short time of {@code clock} pass. */
     public BlockingScheduling(Clock clock, Runnable pause) {
+        this(clock, pause, DEFAULT_TIMEOUT);
+    }
+
+    private BlockingScheduling(Clock clock, Runnable pause, Duration timeout) {
+        this.timeout = timeout;
         this.clock = clock;
         this.pause = pause;
     }
 
-    /** Polls {@code condition} until it holds, or throws {@link IllegalStateException} after two minutes. */
+    /** Polls {@code condition} until it holds, or throws {@link IllegalStateException} after the timeout. */
     public void waitUntil(String description, BooleanSupplier condition) {
-        waitUntil(description, TIMEOUT, condition);
+        waitUntil(description, timeout, condition);
     }
 
     private void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
@@ -43,7 +54,7 @@ public final class BlockingScheduling implements Scheduling {
 
     /** Returns the result of {@code future}, within the timeout of {@link #waitUntil}. */
     public <T> T waitForResult(String description, CompletableFuture<T> future) {
-        return waitForResult(description, TIMEOUT, future);
+        return waitForResult(description, timeout, future);
     }
 
     /** Returns the result of {@code future}, or throws {@link IllegalStateException} after {@code timeout}. */

@@ -47,10 +47,16 @@ public final class ConnectionOptions {
     Path configFile;
 
     private final Map<String, Object> commandSettings = new TreeMap<>();
+    private final Map<String, Object> defaultSettings = new TreeMap<>();
 
     /** Overrides a setting of the file with the value of a command's own option. */
     public void setSetting(String key, Object value) {
         commandSettings.put(key, value);
+    }
+
+    /** Replaces a default. The file takes precedence. */
+    public void setDefaultSetting(String key, Object value) {
+        defaultSettings.put(key, value);
     }
 
     /** Returns false if {@code name} is not one of these options. */
@@ -70,6 +76,7 @@ public final class ConnectionOptions {
     public Map<String, Object> readSettings() {
         Map<String, Object> settings = configFile == null ? new TreeMap<>() : AttestConfig.readProperties(configFile);
         settings.putAll(commandSettings);
+        defaultSettings.forEach(settings::putIfAbsent);
         settings.putIfAbsent(AttestConfig.APPLICATION_ID, "payments");
         overrideSetting(settings, AttestConfig.APPLICATION_ID, applicationId);
         overrideSetting(settings, AttestConfig.BOOTSTRAP_SERVERS, bootstrapServers);

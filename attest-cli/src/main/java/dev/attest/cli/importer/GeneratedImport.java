@@ -21,6 +21,9 @@ public record GeneratedImport(Workload workload, long firstIndex, long idCount, 
     private static final Duration TIMESTAMP_SPAN = Duration.ofDays(6);
     private static final int PACING_INTERVAL = 1_024;
 
+    /** Longer than that of a file's import, because a failed run has no resume point. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(15);
+
     public GeneratedImport {
         Jobs.checkThreadCount(threadCount);
     }
@@ -28,9 +31,9 @@ public record GeneratedImport(Workload workload, long firstIndex, long idCount, 
     /** Returns once the workers have committed the IDs. Their timestamps are spread evenly over the last six days. */
     public void importIds(ConnectionOptions connection) throws IOException, InterruptedException {
         PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-        try (KafkaCluster cluster = new KafkaCluster(connection);
-                ImportSession session = ImportSession.openSession(
-                        cluster, cluster.getApplicationId(), ImportSession.DEFAULT_TIMEOUT, output)) {
+        try (KafkaCluster cluster = KafkaCluster.connectForImport(connection, TIMEOUT);
+                ImportSession session =
+                        ImportSession.openSession(cluster, cluster.getApplicationId(), TIMEOUT, output)) {
             long firstTimestampMs = System.currentTimeMillis() - TIMESTAMP_SPAN.toMillis();
             List<Jobs.Job> jobs = IntStream.range(0, threadCount)
                     .<Jobs.Job>mapToObj(threadIndex -> () -> sendIds(session, threadIndex, firstTimestampMs))

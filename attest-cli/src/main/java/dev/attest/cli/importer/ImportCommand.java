@@ -58,7 +58,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--timeout",
             paramLabel = "DURATION",
-            description = "How long the workers may make no progress. Default: 2m.")
+            description = "How long the workers or Kafka may make no progress. Default: 2m.")
     Duration timeout = ImportSession.DEFAULT_TIMEOUT;
 
     @Option(names = "--threads", paramLabel = "N", description = "Files that are read at once. Default: one per core.")
@@ -70,7 +70,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = Importer.ABANDON_OPTION,
             description =
-                    "Imports nothing, and lets a cut-over pass without the unsent rows of failed imports from these paths.")
+                    "Imports nothing. Closes the killed or failed imports from these paths, and lets a cut-over pass without their unsent rows.")
     boolean isAbandoning;
 
     @Parameters(
@@ -95,7 +95,7 @@ public final class ImportCommand implements Callable<Integer> {
             Importer.validateFiles(files, threadCount, output);
             return ExitCodes.SUCCESS;
         }
-        try (KafkaCluster cluster = new KafkaCluster(connection)) {
+        try (KafkaCluster cluster = KafkaCluster.connectForImport(connection, timeout)) {
             var request = new Importer.Request(
                     cluster.getApplicationId(),
                     inputTopic,

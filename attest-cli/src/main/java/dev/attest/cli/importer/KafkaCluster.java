@@ -9,6 +9,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
 import dev.attest.migration.Cluster;
+import dev.attest.migration.ImportSession;
 import dev.attest.migration.TopicView;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
@@ -52,13 +53,29 @@ public class KafkaCluster implements Cluster, AutoCloseable {
     private final ConnectionOptions connection;
     private final AttestConfig config;
     private final Admin admin;
+    private final Duration timeout;
     private @Nullable KafkaConsumer<byte[], byte[]> consumer;
 
     /** Returns once a broker has answered. */
     public KafkaCluster(ConnectionOptions connection) {
+        this(connection, ImportSession.DEFAULT_TIMEOUT);
+    }
+
+    private KafkaCluster(ConnectionOptions connection, Duration timeout) {
         this.connection = connection;
+        this.timeout = timeout;
         config = connection.createConfig();
         admin = connection.connectAdmin();
+    }
+
+    /** Returns a cluster on which no request fails for a slow broker before the import's {@code timeout}. */
+    static KafkaCluster connectForImport(ConnectionOptions connection, Duration timeout) {
+        Duration kafkaTimeout = ImportSession.computeKafkaTimeout(timeout);
+        int timeoutMs = (int) Math.min(Integer.MAX_VALUE, kafkaTimeout.toMillis());
+        int requestTimeoutMs =
+                (Integer) connection.getClientProperties(KafkaScope.ADMIN).getOrDefault("request.timeout.ms", 0);
+        connection.setDefaultSetting("default.api.timeout.ms", Math.max(timeoutMs, requestTimeoutMs));
+        return new KafkaCluster(connection, kafkaTimeout);
     }
 
     Admin getAdmin() {
@@ -100,6 +117,10 @@ public class KafkaCluster implements Cluster, AutoCloseable {
         // The producer visits every partition after each write to a socket, so writes and requests must be large.
         settings.putIfAbsent("send.buffer.bytes", -1);
         settings.putIfAbsent("max.request.size", 4 << 20);
+        // The delivery timeout includes the time in the queue, which is long behind a slow broker that still confirms
+        // writes.
+        settings.putIfAbsent("delivery.timeout.ms", Integer.MAX_VALUE);
+        settings.putIfAbsent("max.block.ms", timeout.toMillis());
         // The markers and the totals rely on the order and the durability of confirmed writes.
         settings.putAll(Map.of("acks", "all", "enable.idempotence", true));
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
@@ -273,7 +294,7 @@ public class KafkaCluster implements Cluster, AutoCloseable {
 
     @Override
     public BlockingScheduling getScheduling() {
-        return new BlockingScheduling();
+        return new BlockingScheduling(timeout);
     }
 
     @Override
