@@ -89,6 +89,13 @@ final class BatchIndex {
         return readUntil(start, (position, highWatermark) -> position >= end);
     }
 
+    /** Like {@link #readRange}, but ends at the confirmed end of a partition that has lost its records below {@code end}. */
+    CompletableFuture<Void> readRetainedRange(long start, long end) {
+        return readUntil(start, (position, highWatermark) -> position >= Math.min(end, highWatermark))
+                .thenCompose(done -> findReadEnd(start) >= end ? completedFuture(end) : reader.findEndOffset(partition))
+                .thenCompose(confirmedEnd -> readRange(start, Math.min(end, confirmedEnd)));
+    }
+
     private CompletableFuture<Void> readUntil(long start, BiPredicate<Long, Long> isDone) {
         LongUnaryOperator selectNextOffset =
                 highWatermark -> isDone.test(findReadEnd(start), highWatermark) ? -1 : findReadEnd(start);

@@ -100,7 +100,7 @@ public final class TaskHistory {
                 }
                 long span = Math.min(MAX_SPAN, Math.max(MIN_SPAN, 3 * (endOffset - startOffset)));
                 long start = targetOffset >= 0 ? targetOffset : Math.max(0, startOffset - span);
-                extension = batches.readRange(start, startOffset)
+                extension = batches.readRetainedRange(start, startOffset)
                         .thenRun(() -> startOffset = batches.hasGapAfter(start) ? 0 : start);
             }
             return extension.thenApply(done -> true);
