@@ -36,6 +36,10 @@
         <include>docs/**</include>
         <include>attest-*/README.md</include>
         <include>attest-runtime/design/**</include>
+        <include>attest-examples/src/main/**</include>
+        <include>experiments/full-shape/**</include>
+        <include>journal/**</include>
+        <include>models/**</include>
         <include>packaging/Dockerfile</include>
         <include>packaging/helm/**</include>
       </includes>

@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: "Tasks have halted. Run 'attest recover'."
       - alert: AttestTaskStalled
-        expr: sum by (application, cause) (attest_tasks_stalled{cause!="BACKLOG"}) > 0
+        expr: sum by (application, cause) (attest_tasks_stalled{cause!~"BACKLOG|HANDOVER"}) > 0
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -26,6 +26,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Tasks have a lasting backlog."
+      - alert: AttestInputLagGrowing
+        expr: deriv(max by (application, task) (attest_task_input_lag)[10m:1m]) > 0 and max by (application, task) (attest_task_input_lag) > 10000
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Task {{ $labels.task }} falls behind its input."
+      - alert: AttestChangelogLagGrowing
+        expr: deriv(attest_task_changelog_lag[10m]) > 0 and attest_task_changelog_lag > 1000
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "A copy of task {{ $labels.task }} falls behind its changelog."
       - alert: AttestWorkersBusy
         expr: avg by (application) (rate(attest_busy_seconds_total[5m])) > 0.8
         for: 15m
@@ -59,6 +71,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A record fails repeatedly. Run 'attest recover'."
+      - alert: AttestRecordsRemoved
+        expr: sum by (application, outcome) (increase(attest_records_removed_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Records got no result, with the outcome {{ $labels.outcome }}."
+      - alert: AttestRecordsLate
+        expr: sum by (application) (increase(attest_records_late_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Records have missed their windows."
       - alert: AttestMostlyRejected
         expr: sum by (application) (rate(attest_job_results_total{status="rejected"}[5m])) / sum by (application) (rate(attest_job_results_total[5m])) > 0.5
         for: 5m

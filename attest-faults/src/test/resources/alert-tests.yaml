@@ -34,9 +34,19 @@ tests:
       - { series: 'attest_job_results_total{application="bad", status="accepted"}', values: 0+4x120 }
       - { series: 'attest_job_results_total{application="good", status="rejected"}', values: 0+4x120 }
       - { series: 'attest_job_results_total{application="good", status="accepted"}', values: 0+6x120 }
+      - { series: 'attest_tasks_stalled{application="good", cause="HANDOVER"}', values: 1x120 }
+      - { series: 'attest_task_input_lag{application="bad", task="0"}', values: 0+1000x120 }
+      - { series: 'attest_task_input_lag{application="good", task="0"}', values: 900000-1000x120 }
+      - { series: 'attest_task_input_lag{application="good", task="1"}', values: 0+1x120 }
+      - { series: 'attest_task_changelog_lag{application="bad", task="0"}', values: 0+100x120 }
+      - { series: 'attest_task_changelog_lag{application="good", task="0"}', values: 90000-100x120 }
+      - { series: 'attest_records_removed_total{application="bad", outcome="SKIPPED"}', values: 0x110 1x10 }
+      - { series: 'attest_records_removed_total{application="good", outcome="SKIPPED"}', values: 1x120 }
+      - { series: 'attest_records_late_total{application="bad"}', values: 0x110 1x10 }
+      - { series: 'attest_records_late_total{application="good"}', values: 1x120 }
     interval: 1m
     promql_expr_test:
       - expr: count by (application) (ALERTS{alertstate="firing"})
         eval_time: 119m
         exp_samples:
-          - { labels: '{application="bad"}', value: 14 }
+          - { labels: '{application="bad"}', value: 18 }

@@ -3,11 +3,14 @@ package dev.attest.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,34 @@ class DocumentLinkTest {
         }
         assertThat(linkCount).isGreaterThan(300);
         assertThat(brokenLinks).isEmpty();
+    }
+
+    @Test
+    void distributionHasTheTargetsOfItsLinks() throws IOException {
+        List<PathMatcher> includes = Pattern.compile("<include>(.*)</include>")
+                .matcher(Files.readString(ROOT.resolve("attest-cli/src/assembly/distribution.xml")))
+                .results()
+                .map(include -> FileSystems.getDefault().getPathMatcher("glob:" + include.group(1)))
+                .toList();
+        // An included directory is matched through a file in it.
+        Predicate<Path> isIncluded = path -> includes.stream()
+                .anyMatch(include ->
+                        include.matches(ROOT.relativize(Files.isDirectory(path) ? path.resolve("file") : path)
+                                .normalize()));
+        List<Path> targets = new ArrayList<>();
+        for (Path page : listPages().stream().filter(isIncluded).toList()) {
+            LINK.matcher(readProse(page))
+                    .results()
+                    .filter(link -> !link.group(1).isEmpty())
+                    .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+        }
+        assertThat(targets).hasSizeGreaterThan(300).allMatch(isIncluded);
+    }
+
+    @Test
+    void codeBlocksAreClosed() throws IOException {
+        assertThat(listPages())
+                .allSatisfy(page -> assertThat(readProse(page).contains("```")).isFalse());
     }
 
     private static List<Path> listPages() throws IOException {

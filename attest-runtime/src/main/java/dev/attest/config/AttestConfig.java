@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -72,6 +73,9 @@ public final class AttestConfig implements KafkaConfig {
 
     /** The buffers of one processing thread and the fixed memory of 2,048 tasks (journal/large-state.md). */
     private static final long UNBUDGETED_HEAP_BYTES = 160L << 20;
+
+    /** Ten years. Sums and small multiples of it overflow no deadline, even in nanoseconds. */
+    private static final long MAX_DURATION_MS = TimeUnit.DAYS.toMillis(3_650);
 
     static final ConfigDef DEFINITION = new ConfigDef()
             .define(
@@ -380,13 +384,13 @@ public final class AttestConfig implements KafkaConfig {
                 values.getString(WORKER_ZONE),
                 values.getInt(NUM_STREAM_THREADS),
                 values.getInt(NUM_STANDBY_REPLICAS),
-                values.getLong(COMMIT_INTERVAL_MS),
+                getDurationMs(COMMIT_INTERVAL_MS),
                 values.getLong(WRITE_BUFFER_BYTES),
-                values.getLong(HEARTBEAT_INTERVAL_MS),
-                values.getLong(FAILURE_TIMEOUT_MS),
-                values.getLong(PROGRESS_TIMEOUT_MS),
-                values.getLong(TRUNCATION_DELAY_MS),
-                values.getLong(LOG_CHECK_INTERVAL_MS),
+                getDurationMs(HEARTBEAT_INTERVAL_MS),
+                getDurationMs(FAILURE_TIMEOUT_MS),
+                getDurationMs(PROGRESS_TIMEOUT_MS),
+                getDurationMs(TRUNCATION_DELAY_MS),
+                getDurationMs(LOG_CHECK_INTERVAL_MS),
                 FeatureLevel.fromNumber(values.getInt(MAX_FEATURE_LEVEL)));
     }
 
@@ -413,8 +417,8 @@ public final class AttestConfig implements KafkaConfig {
             return new SnapshotSettings(
                     store.isEmpty() ? null : ObjectStores.parseUri(store),
                     values.getBoolean(SNAPSHOT_DIRECTORY_SHARED),
-                    values.getLong(SNAPSHOT_INTERVAL_MS),
-                    values.getLong(SNAPSHOT_RETENTION_MS));
+                    getDurationMs(SNAPSHOT_INTERVAL_MS),
+                    getDurationMs(SNAPSHOT_RETENTION_MS));
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException("Invalid " + SNAPSHOT_STORE + ": " + e.getMessage(), e);
         }
@@ -461,6 +465,11 @@ public final class AttestConfig implements KafkaConfig {
         Map<String, Object> settings = new TreeMap<>(overrides.redact());
         settings.putAll(values.values());
         return settings.toString();
+    }
+
+    /** {@code Long.MAX_VALUE} is Kafka's convention for "never", so a longer duration is shortened instead of refused. */
+    private long getDurationMs(String key) {
+        return Math.min(values.getLong(key), MAX_DURATION_MS);
     }
 
     private void requireTwoIntervals(String timeoutKey, String intervalKey) {

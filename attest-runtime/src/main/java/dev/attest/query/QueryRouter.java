@@ -10,11 +10,14 @@ import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.SharedCall;
 import dev.attest.task.WorkerContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a query to the owner of every task that can have state for its key, and retries until each has answered. */
 public final class QueryRouter implements AutoCloseable {
-    private static final long TIMEOUT_MS = 5_000;
+    static final long TIMEOUT_MS = 5_000;
     private static final long MIN_BACKOFF_MS = 20;
     private static final long MAX_BACKOFF_MS = 500;
     private static final int MAX_PENDING_COUNT = 1_024;
@@ -33,6 +36,9 @@ public final class QueryRouter implements AutoCloseable {
     private static final int MAX_OWNER_COUNT = 8;
 
     private record Retry(long dueMs, Query query) {}
+
+    /** A pending request. It lasts as long as its query, unless {@code owner} loses one of the {@code partitions}. */
+    private record Attempt(WorkerId owner, List<Integer> partitions, CompletableFuture<?> response) {}
 
     private final WorkerContext context;
     private final Scheduling scheduling;
@@ -45,6 +51,7 @@ public final class QueryRouter implements AutoCloseable {
     private final Queue<Query> unconfirmed = new ConcurrentLinkedQueue<>();
 
     private final Queue<Retry> retries = new PriorityBlockingQueue<>(1, Comparator.comparingLong(Retry::dueMs));
+    private final Set<Attempt> attempts = Collections.synchronizedSet(new LinkedHashSet<>());
 
     /** {@code scheduling} is that of the thread that calls {@link #poll}. */
     public QueryRouter(WorkerContext context, CommittedReader tasks, Scheduling scheduling) {
@@ -81,6 +88,11 @@ public final class QueryRouter implements AutoCloseable {
     public void poll() {
         server.poll(scheduling);
         timer.poll(scheduling);
+        for (Attempt attempt : List.copyOf(attempts)) {
+            if (!attempt.partitions().stream().map(this::getOwner).allMatch(attempt.owner()::equals)) {
+                attempt.response().completeExceptionally(new QueryException("a task has moved"));
+            }
+        }
         for (Query query : List.copyOf(unconfirmed)) {
             if (query.result.isDone() || query.hasReadRevocations()) {
                 unconfirmed.remove(query);
@@ -92,6 +104,14 @@ public final class QueryRouter implements AutoCloseable {
                 retry = retries.peek()) {
             retries.remove().query().askOwners();
         }
+    }
+
+    /** This worker stands in for a missing owner, and refuses. */
+    private WorkerId getOwner(int partition) {
+        TaskControl task = context.ownership().control().getTask(partition);
+        WorkerId owner =
+                task.placement() == null ? null : task.placement().value().owner();
+        return owner == null ? context.ownership().worker() : owner;
     }
 
     /** Fails the pending queries and all later ones. Thread-safe. */
@@ -178,15 +198,10 @@ public final class QueryRouter implements AutoCloseable {
                     });
         }
 
-        /** This worker stands in for a missing owner, and refuses. */
         private Map<WorkerId, List<Integer>> groupUnansweredByOwner(List<Integer> partitions) {
             Map<WorkerId, List<Integer>> groups = new LinkedHashMap<>();
             for (int partition : partitions) {
-                TaskControl task = context.ownership().control().getTask(partition);
-                WorkerId owner = task.placement() == null
-                        ? null
-                        : task.placement().value().owner();
-                owner = owner == null ? context.ownership().worker() : owner;
+                WorkerId owner = getOwner(partition);
                 if (!answers.containsKey(partition) && (groups.size() < MAX_OWNER_COUNT || groups.containsKey(owner))) {
                     groups.computeIfAbsent(owner, id -> new ArrayList<>()).add(partition);
                 }
@@ -196,13 +211,16 @@ public final class QueryRouter implements AutoCloseable {
 
         private CompletableFuture<?> askOwner(WorkerId owner, List<Integer> partitions) {
             QueryRequest request = new QueryRequest(name, key, partitions);
-            CompletableFuture<List<TaskAnswer>> response = owner.equals(
-                            context.ownership().worker())
-                    ? server.answerRequest(request)
-                    : context.peers()
-                            .sendRequest(owner, PeerService.QUERY, request.encode(), QueryServer.TIMEOUT_MS * 3 / 2)
-                            .thenApply(QueryRequest::decodeAnswers);
+            CompletableFuture<List<TaskAnswer>> response =
+                    owner.equals(context.ownership().worker())
+                            ? server.answerRequest(request)
+                            : context.peers()
+                                    .sendRequest(owner, PeerService.QUERY, request.encode(), TIMEOUT_MS)
+                                    .thenApply(QueryRequest::decodeAnswers);
+            Attempt attempt = new Attempt(owner, partitions, response);
+            attempts.add(attempt);
             return response.whenComplete((received, failure) -> {
+                attempts.remove(attempt);
                 if (failure != null) {
                     lastFailure = "tasks " + partitions + ": " + Scheduling.describeFailure(response);
                     return;

@@ -10,12 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries on this worker's tasks, never from state that the changelog has left behind. */
 final class QueryServer {
-    static final long TIMEOUT_MS = 1_000;
+    /** Slightly below the router's timeout, so that the caller learns the owner's cause. */
+    private static final long TIMEOUT_MS = QueryRouter.TIMEOUT_MS - 100;
+
     private static final int MAX_PENDING_COUNT = 1_024;
 
     /** Bounds the reads for one request. The router requests the other tasks again, unless its locator excludes them by then. */
@@ -45,14 +49,19 @@ final class QueryServer {
     /** Thread-safe. */
     CompletableFuture<List<TaskAnswer>> answerRequest(QueryRequest request) {
         CompletableFuture<List<TaskAnswer>> result = new CompletableFuture<>();
+        AtomicInteger pendingReadCount = new AtomicInteger();
+        Supplier<String> timeoutCause = () -> pendingReadCount.get() > 0
+                ? "the owner's thread has not finished the query function"
+                : "the owner cannot confirm its state against the changelog";
         if (context.clock().getMonotonicMs() > controlDeadlineMs) {
             result.completeExceptionally(
                     new QueryException("the owner has read no control record for " + CONTROL_TIMEOUT_MS + " ms"));
-        } else if (timer.admitResult(result, () -> "the owner cannot confirm its state against the changelog")) {
+        } else if (timer.admitResult(result, timeoutCause)) {
             List<CompletableFuture<TaskAnswer>> answers = request.partitions().stream()
                     .limit(MAX_TASK_COUNT)
                     .map(partition -> requestStableOffset(partition)
-                            .thenCompose(stableOffset -> readTask(request, partition, stableOffset, result)))
+                            .thenCompose(stableOffset ->
+                                    readTask(request, partition, stableOffset, result, pendingReadCount)))
                     .toList();
             var unused = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                     .thenApply(done -> result.complete(
@@ -71,7 +80,11 @@ final class QueryServer {
     }
 
     private CompletableFuture<TaskAnswer> readTask(
-            QueryRequest request, int partition, long stableOffset, CompletableFuture<?> result) {
+            QueryRequest request,
+            int partition,
+            long stableOffset,
+            CompletableFuture<?> result,
+            AtomicInteger pendingReadCount) {
         if (result.isDone()) {
             return CompletableFuture.failedFuture(new QueryException("the query has timed out"));
         }
@@ -82,12 +95,14 @@ final class QueryServer {
                         context.program()
                                 .answerQuery(request.name(), request.key(), partition, taskCount, state, commit),
                         commit));
+        pendingReadCount.incrementAndGet();
+        var unusedCount = pendingRead.whenComplete((read, failure) -> pendingReadCount.decrementAndGet());
         var unused = result.whenComplete((answers, failure) -> pendingRead.cancel(false));
         return pendingRead.thenCompose(read -> freshness
                 .isLastCommit(partition, read.commit(), stableOffset)
                 .thenCompose(isLast -> isLast
                         ? CompletableFuture.completedFuture(read.answer())
-                        : readTask(request, partition, stableOffset, result)));
+                        : readTask(request, partition, stableOffset, result, pendingReadCount)));
     }
 
     void poll(Scheduling scheduling) {

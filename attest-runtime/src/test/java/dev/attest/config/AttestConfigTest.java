@@ -8,6 +8,7 @@ import dev.attest.store.FeatureLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -162,5 +163,22 @@ class AttestConfigTest {
         assertThat(config.toString()).doesNotContain("hunter2");
         assertThatThrownBy(() -> createConfig(Map.of("ssl.engine.factory.class", Object.class, "comit.interval.ms", 1)))
                 .hasMessageContaining("commit.interval.ms");
+    }
+
+    @Test
+    void maximumOfADurationCannotOverflowADeadline() {
+        WorkerSettings settings = createConfig(Map.of(
+                        AttestConfig.FAILURE_TIMEOUT_MS, Long.MAX_VALUE,
+                        AttestConfig.PROGRESS_TIMEOUT_MS, Long.MAX_VALUE,
+                        AttestConfig.TRUNCATION_DELAY_MS, Long.MAX_VALUE,
+                        AttestConfig.LOG_CHECK_INTERVAL_MS, Long.MAX_VALUE))
+                .getWorkerSettings();
+
+        assertThat(List.of(
+                        settings.failureTimeoutMs(),
+                        settings.progressTimeoutMs(),
+                        settings.truncationDelayMs(),
+                        settings.logCheckIntervalMs()))
+                .containsOnly(Duration.ofDays(3_650).toMillis());
     }
 }

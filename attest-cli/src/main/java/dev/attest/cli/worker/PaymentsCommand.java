@@ -22,8 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -44,7 +42,6 @@ public final class PaymentsCommand implements Callable<Integer> {
     private static final String SNAPSHOT_STORE = "--snapshot-store";
     private static final String QUERY_PORT = "--query-port";
     private static final String QUERY_HOST = "--query-host";
-    private static final long RESUMPTION_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -157,21 +154,14 @@ public final class PaymentsCommand implements Callable<Integer> {
     public Integer call() {
         CompletableFuture<RunningWorker> startup = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handleShutdown(startup)));
-        try (ProfilingDeferral unused = ProfilingDeferral.start()) {
+        try {
             startup.complete(startWorker());
-            waitForResumption(startup.join());
         } catch (RuntimeException | Error e) {
             startup.completeExceptionally(e);
             throw e;
         }
         startup.join().getTermination().exceptionally(error -> null).join();
         return ExitCodes.SUCCESS;
-    }
-
-    private static void waitForResumption(RunningWorker worker) {
-        while (worker.getStatus().isResuming() && !worker.getTermination().isDone()) {
-            LockSupport.parkNanos(RESUMPTION_POLL_INTERVAL_NANOS);
-        }
     }
 
     private RunningWorker startWorker() {

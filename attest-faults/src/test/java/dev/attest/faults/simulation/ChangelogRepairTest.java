@@ -11,6 +11,7 @@ import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.invariant.HaltsOnlyOnDamage;
 import dev.attest.faults.simulation.invariant.VerifiedStateIsLastCommit;
+import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
@@ -118,7 +119,7 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
         assertThat(findOwner().getProcess()).isSameAs(process);
         checkRebuild();
         assertThat(ControlAttributes.getLevelNumber(history.getLastCommit(0).header()))
-                .isEqualTo(4);
+                .isEqualTo(FeatureLevel.LATEST.getNumber());
     }
 
     private long getRebuildOffset() {

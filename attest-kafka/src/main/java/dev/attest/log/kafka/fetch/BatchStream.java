@@ -8,9 +8,11 @@ import io.airlift.compress.zstd.ZstdInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
@@ -34,6 +36,13 @@ final class BatchStream extends InputStream {
     private static final int MAX_LARGE_WINDOW_CONTENT_BYTES = 32 << 20;
 
     private static final int MAX_WINDOW_LOG = 23;
+
+    /** A zstd frame starts with these bytes, a byte of flags and, unless it is a single segment, its window descriptor. */
+    private static final int ZSTD_MAGIC = 0x28B52FFD;
+
+    private static final int SINGLE_SEGMENT_FLAG = 0x20;
+    private static final int WINDOW_INDEX = 5;
+    private static final int MAX_WINDOW_DESCRIPTOR = (MAX_WINDOW_LOG - 10) << 3;
 
     private final CompressionType codec;
     private final byte[] array;
@@ -174,7 +183,10 @@ final class BatchStream extends InputStream {
         } catch (InvalidRecordException e) {
             throw e;
         } catch (RuntimeException e) {
-            throw new IOException("cannot decompress a " + codec + " batch: " + e, e);
+            String decoder = NativeCodecs.isAvailable(codec)
+                    ? ""
+                    : " without its native library, which needs a writable and executable java.io.tmpdir";
+            throw new IOException("cannot decompress a " + codec + " batch" + decoder + ": " + e, e);
         }
     }
 
@@ -196,7 +208,24 @@ final class BatchStream extends InputStream {
         }
         return codec == CompressionType.SNAPPY
                 ? SnappyBlocks.openStream(payload)
-                : new ZstdInputStream(new ByteArrayInputStream(array, payloadStart, payloadBytes));
+                : new ZstdInputStream(openPayloadWithLimitedWindow());
+    }
+
+    /**
+     * The Java decoder refuses a frame that declares a window above 8 MiB, however little content it has. With a lower
+     * declaration it fails only at a reference that exceeds its window (RFC 8878, section 3.1.1.1).
+     */
+    private InputStream openPayloadWithLimitedWindow() {
+        byte[] header =
+                Arrays.copyOfRange(array, payloadStart, payloadStart + Math.min(payloadBytes, WINDOW_INDEX + 1));
+        if (header.length > WINDOW_INDEX
+                && ByteBuffer.wrap(header).getInt() == ZSTD_MAGIC
+                && (header[WINDOW_INDEX - 1] & SINGLE_SEGMENT_FLAG) == 0) {
+            header[WINDOW_INDEX] = (byte) Math.min(Byte.toUnsignedInt(header[WINDOW_INDEX]), MAX_WINDOW_DESCRIPTOR);
+        }
+        return new SequenceInputStream(
+                new ByteArrayInputStream(header),
+                new ByteArrayInputStream(array, payloadStart + header.length, payloadBytes - header.length));
     }
 
     private static InvalidRecordException describeTruncation() {

@@ -13,12 +13,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Decodes batches in a process of its own, which has a small heap and no usable temporary directory. */
 class RestrictedProcessTest {
@@ -29,25 +32,36 @@ class RestrictedProcessTest {
     @EnumSource(CompressionType.class)
     void codecNeedsNoTemporaryDirectory(CompressionType codec) throws Exception {
         Path regularFile = Files.createFile(directory.resolve("file"));
-        String output = runDecoder(codec, 2_000, 1_000, 1, regularFile.resolve("tmp"));
+        String output = runDecoder(Compression.of(codec).build(), 2_000, 1_000, 1, regularFile.resolve("tmp"));
 
         assertThat(output).contains("native snappy false, native zstd false");
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {20, 22})
+    void zstdLevelWithALargeWindowNeedsNoTemporaryDirectory(int level) throws Exception {
+        Path regularFile = Files.createFile(directory.resolve("file"));
+        String output =
+                runDecoder(Compression.zstd().level(level).build(), 2_000, 1_000, 1, regularFile.resolve("tmp"));
+
+        assertThat(output).contains("native zstd false");
+    }
+
+    @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void largeRecordsOfManyCursorsCanExceedTheHeap(CompressionType codec) throws Exception {
-        assertThat(runDecoder(codec, 2, 4 << 20, 32, directory)).contains("64 records");
+        assertThat(runDecoder(Compression.of(codec).build(), 2, 4 << 20, 32, directory))
+                .contains("64 records");
     }
 
     private String runDecoder(
-            CompressionType codec, int recordCount, int valueBytes, int cursorCount, Path temporaryDirectory)
+            Compression compression, int recordCount, int valueBytes, int cursorCount, Path temporaryDirectory)
             throws Exception {
         SimpleRecord[] records = new SimpleRecord[recordCount];
         Arrays.setAll(records, offset -> new SimpleRecord(createValue(offset, valueBytes)));
         Path batchFile = Files.write(
                 directory.resolve("batch"),
-                Utils.toArray(RecordDecoderTest.encode(codec, records).buffer()));
+                Utils.toArray(MemoryRecords.withRecords(compression, records).buffer()));
         Path outputFile = directory.resolve("output");
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
