@@ -1,5 +1,9 @@
 package dev.attest.cli.state;
 
+import org.jspecify.annotations.Nullable;
+import dev.attest.control.HaltCause;
+import dev.attest.control.HaltNote;
+import dev.attest.control.ControlRecord.Halt;
 import dev.attest.cli.common.ControlSnapshot;
 import dev.attest.log.InputNames;
 import dev.attest.recovery.ChangelogSource;
@@ -11,7 +15,7 @@ import dev.attest.store.InputProgress;
 final class StaleStateCheck {
     private StaleStateCheck() {}
 
-    /** Throws if the task is halted, and the consumer group is ahead of its changelog. */
+    /** Throws if the task is halted, and that halt or the consumer group shows that its changelog can lack commits. */
     static void requireLastCommit(ChangelogSource source, ControlSnapshot control, int partition) {
         String haltReason = control.findHaltReason(partition);
         if (haltReason == null) {
@@ -34,5 +38,19 @@ final class StaleStateCheck {
                         + " of " + input + ", and the task is halted, because " + haltReason + ". See docs/runbook.md");
             }
         });
+        if (mayLackCommits(control.getView().getTask(partition).halt(), last != null)) {
+            throw new IllegalStateException("the changelog can lack commits of task " + partition
+                    + ", which is halted, because " + haltReason + ". See docs/runbook.md");
+        }
+    }
+
+    /** {@code halt} is null if the task halts for a changed topic. */
+    static boolean mayLackCommits(@Nullable Halt halt, boolean hasCommit) {
+        return !hasCommit
+                || (halt != null
+                        && (halt.hasNote(HaltNote.DIVERGED)
+                                || halt.hasNote(HaltNote.RESEEDED)
+                                || halt.cause() instanceof HaltCause.LostTopics
+                                || halt.cause() instanceof HaltCause.Failover));
     }
 }
