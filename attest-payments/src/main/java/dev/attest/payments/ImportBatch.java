@@ -6,6 +6,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * The value of a record on {@link Payments#IMPORTS}: seen IDs and opening totals of merchants of one partition. It is a
@@ -24,7 +25,9 @@ import java.util.Objects;
  * 12 merchant payment_id currency total_minor payment_count
  * </pre>
  *
- * <p>Entries 3 to 6 need feature level 3, and the later ones need level 4.
+ * <p>Entries 3 to 6 need feature level 3, and the later ones need level 4. The property {@code @amount} gives the payment's
+ * amount for the next entry 12, and {@code @in-total} the operator's statement for the next entry 1. Release 0.4.0 stores them
+ * like any other property, without an effect.
  */
 public final class ImportBatch {
     /** Receives the entries of a batch. */
@@ -32,6 +35,11 @@ public final class ImportBatch {
         void visitId(byte[] merchant, byte[] paymentId, long timestampMs);
 
         void visitTotal(byte[] merchant, byte[] currency, Total total);
+
+        /** {@code isInTotal} states whether a total from mirrored results already includes this opening balance. */
+        default void visitStatedTotal(byte[] merchant, byte[] currency, Total total, boolean isInTotal) {
+            visitTotal(merchant, currency, total);
+        }
 
         void visitRestoredId(byte[] merchant, byte[] paymentId, long timestampMs);
 
@@ -43,7 +51,8 @@ public final class ImportBatch {
 
         void visitProperty(String name, String value);
 
-        default void visitResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total) {}
+        default void visitResult(
+                byte[] merchant, byte[] paymentId, byte[] currency, Total total, OptionalLong amountMinor) {}
 
         void visitHandover(long startOffset, long endOffset, boolean isFinal);
 
@@ -63,6 +72,8 @@ public final class ImportBatch {
     private static final byte PLAN_ENTRY = 7;
     private static final byte PARTITION_ENTRY = 8;
     private static final byte RESULT_ENTRY = 12;
+    private static final String AMOUNT_PROPERTY = "@amount";
+    private static final String IN_TOTAL_PROPERTY = "@in-total";
     private static final int MAX_ENTRY_BYTES = 2 * Payments.MAX_ID_BYTES + 32;
 
     private ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_ENTRY_BYTES).put(FORMAT_VERSION);
@@ -111,8 +122,15 @@ public final class ImportBatch {
         Varints.writeLong(total.paymentCount(), buffer);
     }
 
+    /** Like {@link #addTotal}, and states whether a total that a failover has taken from results already includes it. */
+    public void addStatedTotal(byte[] merchant, byte[] currency, Total total, boolean isInTotal) {
+        addProperty(IN_TOTAL_PROPERTY, Boolean.toString(isInTotal));
+        addTotal(merchant, currency, total);
+    }
+
     /** Adds a payment that another cluster has accepted, with the total after it. It needs feature level 4. */
-    void addResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total) {
+    void addResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total, OptionalLong amountMinor) {
+        amountMinor.ifPresent(amount -> addProperty(AMOUNT_PROPERTY, Long.toString(amount)));
         startEntry(RESULT_ENTRY, merchant, paymentId);
         writeField(currency);
         Varints.writeLong(total.totalMinor(), buffer);
@@ -172,6 +190,8 @@ public final class ImportBatch {
         }
         ByteBuffer input = ByteBuffer.wrap(value).position(1);
         long timestampSeconds = 0;
+        OptionalLong amountMinor = OptionalLong.empty();
+        Boolean isInTotal = null;
         try {
             while (input.hasRemaining()) {
                 byte type = input.get();
@@ -189,7 +209,13 @@ public final class ImportBatch {
                     continue;
                 }
                 if (type == PROPERTY_ENTRY) {
-                    visitor.visitProperty(new String(readField(input), UTF_8), new String(readField(input), UTF_8));
+                    String name = new String(readField(input), UTF_8);
+                    String text = new String(readField(input), UTF_8);
+                    switch (name) {
+                        case AMOUNT_PROPERTY -> amountMinor = OptionalLong.of(Long.parseLong(text));
+                        case IN_TOTAL_PROPERTY -> isInTotal = Boolean.valueOf(text);
+                        default -> visitor.visitProperty(name, text);
+                    }
                     continue;
                 }
                 byte[] merchant = readField(input);
@@ -198,9 +224,15 @@ public final class ImportBatch {
                     timestampSeconds += Varints.readLong(input);
                     visitor.visitId(merchant, field, 1000 * timestampSeconds);
                 } else if (type == TOTAL_ENTRY && field.length == Identifiers.CURRENCY_LENGTH) {
-                    visitor.visitTotal(merchant, field, Total.readFields(input));
+                    if (isInTotal == null) {
+                        visitor.visitTotal(merchant, field, Total.readFields(input));
+                    } else {
+                        visitor.visitStatedTotal(merchant, field, Total.readFields(input), isInTotal);
+                    }
+                    isInTotal = null;
                 } else if (type == RESULT_ENTRY) {
-                    visitor.visitResult(merchant, field, readField(input), Total.readFields(input));
+                    visitor.visitResult(merchant, field, readField(input), Total.readFields(input), amountMinor);
+                    amountMinor = OptionalLong.empty();
                 } else if (type == RESTORED_ID_ENTRY) {
                     timestampSeconds += Varints.readLong(input);
                     visitor.visitRestoredId(merchant, field, 1000 * timestampSeconds);

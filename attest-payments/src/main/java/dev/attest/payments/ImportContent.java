@@ -2,6 +2,7 @@ package dev.attest.payments;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -28,6 +29,11 @@ public final class ImportContent {
     /** Returns whether {@code value} has a seen ID or a total. */
     public static boolean hasRows(byte[] value) {
         return scanEntries(value, (merchant, paymentId) -> {}).hasRows;
+    }
+
+    /** Returns whether {@code value} has a mirrored result. */
+    static boolean hasResult(byte[] value) {
+        return scanEntries(value, (merchant, paymentId) -> {}).hasResult;
     }
 
     /** Returns whether {@code value} has a total. */
@@ -60,6 +66,7 @@ public final class ImportContent {
         private final BiConsumer<byte[], byte[]> idAction;
         private boolean hasRows;
         private boolean hasTotals;
+        private boolean hasResult;
         private boolean hasHandover;
         private final Map<Integer, Long> takeoverOffsets = new LinkedHashMap<>();
 
@@ -105,6 +112,12 @@ public final class ImportContent {
         public void visitRestoredTotal(byte[] merchant, byte[] currency, RestoredTotal restored) {
             hasRows = true;
             hasTotals = true;
+        }
+
+        @Override
+        public void visitResult(
+                byte[] merchant, byte[] paymentId, byte[] currency, Total total, OptionalLong amountMinor) {
+            hasResult = true;
         }
 
         @Override

@@ -30,6 +30,7 @@ public record ImportLedger(
 
     private static final byte FORMAT_VERSION = 1;
     private static final String DEFERRED_TIME_PROPERTY = "deferred-time";
+    private static final String LOST_IMPORT_PROPERTY = "lost-import";
 
     /** Returns the ledger's key, which is shorter than that of any total. */
     public static byte[] getStoreKey() {
@@ -65,6 +66,19 @@ public record ImportLedger(
         return withProperties(Map.of(DEFERRED_TIME_PROPERTY, Long.toString(Math.max(timeMs, getDeferredTimeMs()))));
     }
 
+    /** Returns whether an operator has accepted that the mirrored results of this failover follow a lost import. */
+    boolean hasLostImport() {
+        return properties.containsKey(LOST_IMPORT_PROPERTY);
+    }
+
+    ImportLedger withLostImport() {
+        return withProperties(Map.of(LOST_IMPORT_PROPERTY, "true"));
+    }
+
+    ImportLedger withoutLostImport() {
+        return withProperties(Map.of(LOST_IMPORT_PROPERTY, REMOVED));
+    }
+
     byte[] encodeValue() {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (var output = new DataOutputStream(bytes)) {
@@ -82,8 +96,11 @@ public record ImportLedger(
         return bytes.toByteArray();
     }
 
+    /** Offsets that do not ascend show another import topic, as after a failover. The refusal of the former one then ends. */
     ImportLedger withMarkerOffset(long offset) {
-        return new ImportLedger(offset, refusedOffset, refusal, properties);
+        return offset <= Math.max(markerOffset, refusedOffset)
+                ? new ImportLedger(offset, -1, "", properties)
+                : new ImportLedger(offset, refusedOffset, refusal, properties);
     }
 
     ImportLedger withRefusal(long offset, String cause) {

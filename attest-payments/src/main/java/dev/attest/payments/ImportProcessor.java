@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -39,6 +40,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     private final WindowedSet<byte[], byte[]> seenIds;
     private final KeyValueStore<byte[], Total> totals;
     private final KeyValueStore<byte[], byte[]> importedTotals;
+    private final MirroredTotals mirroredTotals;
     private final OpenImports openImports;
     private final Partitioner partitioner;
     private final IntFunction<Handover> handovers;
@@ -69,6 +71,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
         seenIds = task.getWindowedSet(seenIdsSpec);
         totals = task.getKeyValueStore(Payments.TOTALS);
         importedTotals = task.getKeyValueStore(Payments.IMPORTED_TOTALS);
+        mirroredTotals = new MirroredTotals(importedTotals);
         hasTotal = TotalKeys.createMerchantTest(totals).or(task::isErased);
         acceptedIds = new SeenIds(task, seenIdsSpec);
         openImports = new OpenImports(task);
@@ -97,7 +100,7 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                     importedTotals.put(LastOpening.getStoreKey(), LastOpening.encodeValue(batchOffset, markers));
                 }
             }
-            updateLedger(ledger -> ledger.withMarkerOffset(batchOffset));
+            updateLedger(ledger -> ledger.withMarkerOffset(batchOffset).withoutLostImport());
         }
         visitPartition(task.getPartition());
         properties.clear();
@@ -123,6 +126,11 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     public boolean reject(InputRecord<byte[], byte[]> record, String reason) {
         if (record.getValue() == null) {
             return false;
+        }
+        if (ImportContent.hasResult(record.requireValue())) {
+            updateLedger(ImportLedger::withLostImport);
+            process(record);
+            return true;
         }
         batchOffset = record.getOffset();
         recordRefusal("an operator removed the batch at offset " + batchOffset + ". Run the import again");
@@ -167,7 +175,22 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     @Override
     public void visitTotal(byte[] merchant, byte[] currency, Total opening) {
+        byte[] key = TotalKeys.encodeKey(merchant, currency);
+        if (mirroredTotals.isUnverified(key, opening)) {
+            refuseTotal(
+                    key,
+                    "a failover has taken its total from results whose payments were not mirrored, so it can already"
+                            + " include this balance. Import the row with the field in_total: true if the other cluster had"
+                            + " imported it before the merchant's last mirrored result, and else false");
+            return;
+        }
         updateTotal(merchant, currency, imported -> imported.withOpening(opening));
+    }
+
+    @Override
+    public void visitStatedTotal(byte[] merchant, byte[] currency, Total opening, boolean isInTotal) {
+        mirroredTotals.applyStatement(TotalKeys.encodeKey(merchant, currency), opening, isInTotal);
+        visitTotal(merchant, currency, opening);
     }
 
     @Override
@@ -177,24 +200,30 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
 
     /** The record has the result's timestamp, so the ID gets the time that it has on the other cluster. */
     @Override
-    public void visitResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total) {
+    public void visitResult(byte[] merchant, byte[] paymentId, byte[] currency, Total total, OptionalLong amountMinor) {
         if (batchTimestampMs < Payments.MIN_PLAUSIBLE_TIMESTAMP_MS) {
             task.raiseWriteTimeToBrokerClock();
         }
         byte[] key = TotalKeys.encodeKey(merchant, currency);
         Total current = Objects.requireNonNullElse(totals.get(key), Total.ZERO);
-        if (total.paymentCount() == current.paymentCount() + 1) {
-            var unused = acceptedIds.add(merchant, paymentId);
-            totals.put(key, total);
-            partitionCheck.addKey(merchant);
-        } else if (total.paymentCount() > current.paymentCount() || !acceptedIds.contains(merchant, paymentId)) {
-            // Otherwise the mirror, or an interrupted command, has repeated the result.
-            throw new IllegalArgumentException(
-                    "the mirrored result of payment " + new String(paymentId, StandardCharsets.UTF_8)
-                            + " of merchant " + new String(merchant, StandardCharsets.UTF_8) + " has " + total
-                            + ", which does not follow "
-                            + current + ". The other cluster had an import that the snapshot lacks");
+        if (total.paymentCount() <= current.paymentCount() && acceptedIds.contains(merchant, paymentId)) {
+            // The mirror, or an interrupted command, has repeated the result.
+            return;
         }
+        if (total.paymentCount() != current.paymentCount() + 1
+                && !ImportLedger.decodeValue(importedTotals.get(ImportLedger.getStoreKey()))
+                        .hasLostImport()) {
+            throw new IllegalArgumentException("the mirrored result of payment "
+                    + new String(paymentId, StandardCharsets.UTF_8)
+                    + " of merchant " + new String(merchant, StandardCharsets.UTF_8) + " has " + total
+                    + ", which does not follow "
+                    + current + ". The other cluster had an import that the snapshot lacks. 'attest recover skip' for"
+                    + " this record takes the task's totals from the results. Then run that import again");
+        }
+        var unused = acceptedIds.add(merchant, paymentId);
+        mirroredTotals.recordResult(key, current, total, amountMinor);
+        totals.put(key, total);
+        partitionCheck.addKey(merchant);
     }
 
     @Override
@@ -224,14 +253,19 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
                     totals.put(key, updated);
                 }
                 importedTotals.put(key, next.encodeValue());
+                mirroredTotals.clearMark(key);
                 return;
             } catch (ArithmeticException e) {
                 cause = "adding it to " + current
                         + " would overflow 64 bits. Correct the row, and run the import again";
             }
         }
+        refuseTotal(key, cause);
+    }
+
+    private void refuseTotal(byte[] key, String cause) {
         recordRefusal("the " + TotalKeys.decodeCurrency(key) + " total of merchant "
-                + new String(merchant, StandardCharsets.UTF_8) + " was not applied: " + cause);
+                + new String(TotalKeys.decodeMerchant(key), StandardCharsets.UTF_8) + " was not applied: " + cause);
     }
 
     private void recordRefusal(String cause) {

@@ -3,6 +3,7 @@ package dev.attest.payments;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;
@@ -68,8 +69,8 @@ public final class PaymentResults {
         return PaymentParser.parseValue(value, 0, value.length);
     }
 
-    /** Returns the {@link ImportBatch} value that changes the state as the payment of {@code result} has. */
-    public static byte[] encodeImport(byte @Nullable [] merchant, byte[] result) {
+    /** Returns the {@link ImportBatch} value that changes the state as the payment of {@code result} has. {@code input} is that payment's value, if known. */
+    public static byte[] encodeImport(byte @Nullable [] merchant, byte[] result, byte @Nullable [] input) {
         ImportBatch batch = new ImportBatch();
         Matcher matcher = ACCEPTED_PATTERN.matcher(new String(result, StandardCharsets.ISO_8859_1));
         if (merchant != null && matcher.matches() && parseDecision(result) instanceof ParsedValue.Payment payment) {
@@ -77,7 +78,10 @@ public final class PaymentResults {
                     merchant,
                     payment.id,
                     matcher.group("currency").getBytes(StandardCharsets.US_ASCII),
-                    new Total(Long.parseLong(matcher.group("total")), Long.parseLong(matcher.group("count"))));
+                    new Total(Long.parseLong(matcher.group("total")), Long.parseLong(matcher.group("count"))),
+                    input != null && parseContent(input) instanceof ParsedValue.Payment record
+                            ? OptionalLong.of(record.amountMinor)
+                            : OptionalLong.empty());
         }
         return batch.toByteArray();
     }
@@ -99,10 +103,13 @@ public final class PaymentResults {
 
     /** Returns the payment ID of an input's {@code value} with the escapes that its result has, or null if no format makes it valid. */
     public static @Nullable String parsePaymentId(byte[] value) {
-        ParsedValue parsed = PaymentParser.parseValue(value, 0, value.length);
-        return (parsed instanceof ParsedValue.Formatted formatted ? formatted.content() : parsed)
-                        instanceof ParsedValue.Payment payment
+        return parseContent(value) instanceof ParsedValue.Payment payment
                 ? new String(payment.escapedId, StandardCharsets.UTF_8)
                 : null;
+    }
+
+    private static ParsedValue parseContent(byte[] value) {
+        ParsedValue parsed = PaymentParser.parseValue(value, 0, value.length);
+        return parsed instanceof ParsedValue.Formatted formatted ? formatted.content() : parsed;
     }
 }

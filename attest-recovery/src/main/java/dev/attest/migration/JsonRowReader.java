@@ -67,7 +67,9 @@ final class JsonRowReader implements RowReader {
             throws IOException, InvalidRowException {
         if (field == null || token == JsonToken.VALUE_NULL) {
             parser.skipChildren();
-        } else if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT) {
+        } else if (token != JsonToken.VALUE_STRING
+                && token != JsonToken.VALUE_NUMBER_INT
+                && !(field == Field.IN_TOTAL && token.isBoolean())) {
             throw new InvalidRowException(field + " is " + parser.getText() + "; expected a string or an integer");
         } else if (row.put(field, parser.getText()) != null) {
             throw new InvalidRowException(field + " is repeated");

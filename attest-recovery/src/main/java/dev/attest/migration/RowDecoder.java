@@ -92,6 +92,9 @@ final class RowDecoder {
             if (isBackupRow(row)) {
                 RestoredTotal restored = decodeRestoredTotal(row, total);
                 router.selectBatch(merchant, partition).addRestoredTotal(merchant, currency, restored);
+            } else if (row.containsKey(Field.IN_TOTAL)) {
+                boolean isInTotal = decodeBoolean(row, Field.IN_TOTAL);
+                router.selectBatch(merchant, partition).addStatedTotal(merchant, currency, total, isInTotal);
             } else {
                 router.selectBatch(merchant, partition).addTotal(merchant, currency, total);
             }
@@ -188,6 +191,14 @@ final class RowDecoder {
             throw createError(row, field, minimum + " or more");
         }
         return value;
+    }
+
+    private static boolean decodeBoolean(Map<Field, String> row, Field field) throws InvalidRowException {
+        return switch (getValue(row, field).strip().toLowerCase(Locale.ROOT)) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw createError(row, field, "true or false");
+        };
     }
 
     private static String getValue(Map<Field, String> row, Field field) throws InvalidRowException {

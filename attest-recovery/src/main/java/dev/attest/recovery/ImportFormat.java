@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param idReader passes each key and ID that a value marks as seen to the consumer
  * @param openingReader returns the offset and the unique key of the last processed opening marker or null, given values by
  *     store name and key
- * @param resultEncoder returns the value that changes the state as the input of a result has, given that result's key and value
  */
 public record ImportFormat(
         Predicate<byte[]> handoverTest,
@@ -27,4 +26,10 @@ public record ImportFormat(
         Predicate<byte[]> totalsTest,
         BiConsumer<byte[], BiConsumer<byte[], byte[]>> idReader,
         Function<BiFunction<String, byte[], byte @Nullable []>, Map.@Nullable Entry<Long, byte[]>> openingReader,
-        BiFunction<byte @Nullable [], byte[], byte[]> resultEncoder) {}
+        ResultEncoder resultEncoder) {
+    /** Returns the value that changes the state as the input of a result has. */
+    public interface ResultEncoder {
+        /** {@code input} is the value of the result's input record, or null if that is missing. */
+        byte[] encodeResult(byte @Nullable [] key, byte[] result, byte @Nullable [] input);
+    }
+}

@@ -21,12 +21,14 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class InputWriters {
     private static final class Writer {
+        final long id;
         final long firstOffset;
         final boolean isTransactional;
         long lastOffset;
         long recurrenceOffset = Long.MAX_VALUE;
 
         Writer(BatchHeader first) {
+            id = first.producerId();
             firstOffset = first.baseOffset();
             isTransactional = first.kind() == BatchHeader.Kind.TRANSACTIONAL;
         }
@@ -79,7 +81,8 @@ final class InputWriters {
 
     /** The record before {@code position} is the mirror's. The first call for {@code input} reads all of it. Blocks. */
     boolean hasOtherWriterBefore(TopicPartition input, long position) {
-        if (isMirrorFirst || position <= InputProbe.getOffsets(log, input).start()) {
+        if (position <= InputProbe.getOffsets(log, input).start()
+                || (isMirrorFirst && !hasEarlierUnknownProducer(input, position))) {
             return false;
         }
         Map<Long, Writer> writers = writersByPartition.computeIfAbsent(input, this::readWriters);
@@ -87,10 +90,28 @@ final class InputWriters {
         boolean isMirrorTransactional = mirror != null && mirror.isTransactional;
         return writers.values().stream()
                 .filter(writer -> writer.firstOffset < position)
-                .anyMatch(writer -> writer.recurrenceOffset < position
+                .anyMatch(writer -> (!isMirrorFirst && writer.recurrenceOffset < position)
                         || (!writer.equals(mirror)
-                                && (writer.lastOffset >= position
+                                && ((writer.lastOffset >= position && !(isMirrorFirst && mirrorIds.contains(writer.id)))
                                         || (isMirrorTransactional && !writer.isTransactional))));
+    }
+
+    /**
+     * Returns whether Kafka lists a producer of {@code input} that is not known to be the mirror, and has not begun at or after
+     * {@code position}. That casts doubt on {@code --mirror-first}, without a read of the earlier input.
+     */
+    private boolean hasEarlierUnknownProducer(TopicPartition input, long position) {
+        Set<Long> unknownIds = new HashSet<>(log.waitForResult(
+                "the producers of " + input, log.getSource().getLog().listProducerIds(input)));
+        unknownIds.removeAll(listMirrorIds(input, position));
+        Iterator<BatchHeader> batches = log.streamBatches(input, position).iterator();
+        while (!unknownIds.isEmpty() && batches.hasNext()) {
+            BatchHeader batch = batches.next();
+            if (unknownIds.remove(batch.producerId()) && (batch.baseSequence() != 0 || batch.producerEpoch() != 0)) {
+                return true;
+            }
+        }
+        return !unknownIds.isEmpty();
     }
 
     /** Returns whether the mirror is known to have written {@code input} before {@code position} and in {@code ranges}. Blocks. */
@@ -98,7 +119,7 @@ final class InputWriters {
         Set<Long> knownIds = listMirrorIds(input, position);
         // Producers without an ID cannot be told apart.
         knownIds.removeIf(id -> id < 0);
-        if (!isMirrorFirst
+        if ((!isMirrorFirst || hasRecurrenceBefore(input, position))
                 && position > InputProbe.getOffsets(log, input).start()
                 && writersByPartition.computeIfAbsent(input, this::readWriters).entrySet().stream()
                         .anyMatch(writer ->
@@ -124,6 +145,12 @@ final class InputWriters {
             }
         }
         return !hasUnknownWriter;
+    }
+
+    /** Returns false unless {@link #hasOtherWriterBefore} has read {@code input}. */
+    private boolean hasRecurrenceBefore(TopicPartition input, long position) {
+        return writersByPartition.getOrDefault(input, Map.of()).values().stream()
+                .anyMatch(writer -> writer.recurrenceOffset < position);
     }
 
     private Map<Long, Writer> readWriters(TopicPartition input) {

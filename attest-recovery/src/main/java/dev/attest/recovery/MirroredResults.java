@@ -7,6 +7,7 @@ import dev.attest.plan.Loss;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,14 +68,12 @@ final class MirroredResults {
         if (inputRanges.size() == 1) {
             extendReplay(own.getKey(), own.getValue().end(), ownMirrorIds);
         }
-        Map<Integer, UnreplayedResults> resultsByPartition =
-                readImportedResults(own.getKey().topic());
+        Set<Integer> partitions = checkImportedResults(own.getKey().topic());
         inputRanges.forEach((input, range) -> {
-            UnreplayedResults results = resultsByPartition.get(input.partition());
-            if (results != null && input.equals(own.getKey())) {
-                pairRecords(input, new OffsetRange(replayEndOffset, range.end()), results, ownMirrorIds);
-            } else if (results != null) {
-                pairRecords(input, range, results, writers.listMirrorIds(input, range.start()));
+            if (partitions.contains(input.partition()) && input.equals(own.getKey())) {
+                pairRecords(input, new OffsetRange(replayEndOffset, range.end()), ownMirrorIds);
+            } else if (partitions.contains(input.partition())) {
+                pairRecords(input, range, writers.listMirrorIds(input, range.start()));
             }
         });
         if (hasUnorderedResult) {
@@ -153,7 +152,8 @@ final class MirroredResults {
                 }
                 RecordSummary record = TaskResults.parseInput(format, inputs.copyRecord());
                 long producerId = producers.findProducerId(record.inputOffset());
-                if (!result.isResultOf(record, comparesTimestamps) || (runLength > 0 && producerId != runProducerId)) {
+                if (!isNextResultOf(result, record, producerId >= 0 && mirrorIds.contains(producerId))
+                        || (runLength > 0 && producerId != runProducerId)) {
                     return;
                 }
                 pendingDigest =
@@ -175,14 +175,24 @@ final class MirroredResults {
         }
     }
 
+    /**
+     * Compares the next result with the next record of one producer. A mirror gives a record without a timestamp and its result
+     * two different ones, but only the order of its own records is certain.
+     */
+    private boolean isNextResultOf(RecordSummary result, RecordSummary record, boolean isMirror) {
+        return result.isResultOf(record, comparesTimestamps)
+                || (isMirror && result.isCertainResultOf(record, /* comparesTimestamps= */ false));
+    }
+
     /** Returns the lowest input offset that the next result of {@code input} can name. */
     private long getMinOffset(TopicPartition input) {
         return minOffsetsByPartition.getOrDefault(
                 input.partition(), FormerPositions.getOffset(snapshotProgress, log.getName(input)));
     }
 
-    private Map<Integer, UnreplayedResults> readImportedResults(String inputTopic) {
-        Map<Integer, UnreplayedResults> resultsByPartition = new HashMap<>();
+    /** Counts the results to import, checks their order, and returns the input partitions that they name. */
+    private Set<Integer> checkImportedResults(String inputTopic) {
+        Set<Integer> partitions = new HashSet<>();
         try (RecordScanner results = new RecordScanner(log, output, importedRange.start(), importedRange.end())) {
             while (results.advance()) {
                 RecordSummary result = TaskResults.parseResult(format, results.copyRecord());
@@ -191,23 +201,35 @@ final class MirroredResults {
                     hasUnorderedResult |= result.inputOffset()
                             < getMinOffset(new TopicPartition(inputTopic, result.inputPartition()));
                     minOffsetsByPartition.put(result.inputPartition(), result.inputOffset() + 1);
-                    resultsByPartition
-                            .computeIfAbsent(
-                                    result.inputPartition(), partition -> new UnreplayedResults(comparesTimestamps))
-                            .addResult(result);
+                    partitions.add(result.inputPartition());
                 }
             }
         }
-        return resultsByPartition;
+        return partitions;
     }
 
-    private void pairRecords(TopicPartition input, OffsetRange range, UnreplayedResults results, Set<Long> mirrorIds) {
+    /** The records of the known mirror are paired in order, without memory. Only what remains is compared on the heap. */
+    private void pairRecords(TopicPartition input, OffsetRange range, Set<Long> mirrorIds) {
         ProducerIds producers = new ProducerIds(log, input);
-        try (RecordScanner inputs = new RecordScanner(log, input, range.start(), range.end())) {
-            while (inputs.advance()) {
-                results.addRecord(
-                        TaskResults.parseInput(format, inputs.copyRecord()),
-                        producers.findProducerId(inputs.getOffset()));
+        UnreplayedResults results = new UnreplayedResults(comparesTimestamps);
+        try (RecordScanner outputs = new RecordScanner(log, output, importedRange.start(), importedRange.end());
+                RecordScanner inputs = new RecordScanner(log, input, range.start(), range.end())) {
+            RecordSummary next = readNextResult(outputs, input);
+            boolean isInOrder = true;
+            while (next != null && inputs.advance()) {
+                RecordSummary record = TaskResults.parseInput(format, inputs.copyRecord());
+                long producerId = producers.findProducerId(inputs.getOffset());
+                boolean isMirror = producerId >= 0 && mirrorIds.contains(producerId);
+                if (isMirror && isInOrder && isNextResultOf(next, record, /* isMirror= */ true)) {
+                    results.addPairedRecord(record.inputOffset());
+                    next = readNextResult(outputs, input);
+                } else {
+                    isInOrder &= !isMirror;
+                    results.addRecord(record, producerId);
+                }
+            }
+            for (; next != null && results.hasRecords(); next = readNextResult(outputs, input)) {
+                results.addResult(next);
             }
         }
         List<OffsetRange> ranges = results.pairRecords(mirrorIds, /* isOrdered= */ !hasUnorderedResult);
@@ -221,6 +243,16 @@ final class MirroredResults {
                                 + " has written a record without a result before that"
                                 + " one, which has a result. If it is the mirror, it has repeated records, copied aborted ones or changed timestamps."
                                 + " The task would process those as new records"));
+    }
+
+    private @Nullable RecordSummary readNextResult(RecordScanner outputs, TopicPartition input) {
+        while (outputs.advance()) {
+            RecordSummary result = TaskResults.parseResult(format, outputs.copyRecord());
+            if (result != null && result.inputPartition() == input.partition()) {
+                return result;
+            }
+        }
+        return null;
     }
 
     private void addLoss(Loss.Kind kind, String description) {

@@ -134,6 +134,21 @@ final class MirroredSnapshot {
         return laterRanges.computeIfAbsent(partition, this::searchTail);
     }
 
+    /**
+     * Returns whether the mirror can have deleted records of {@code partition} that follow the snapshot. Without a record of the
+     * tail, the log start is taken for its end, which holds only while the snapshot is younger than the retention. Blocks.
+     */
+    boolean mayLackLaterRecords(TopicPartition partition) {
+        RecordTail tail = snapshot.manifest().tails().get(partition.toString());
+        long startOffset = findLaterRange(partition).map(OffsetRange::start).orElse(Long.MAX_VALUE);
+        return tail != null
+                && (tail.isExpired() || (tail.hashes().isEmpty() && !tail.isWholePartition()))
+                && startOffset <= InputProbe.getOffsets(log, partition).start()
+                && log.getEnvironment().getClock().getEpochMs()
+                                - snapshot.entry().timeMs()
+                        > log.getEnvironment().fetchRetentionMs(partition.topic());
+    }
+
     Map<TopicPartition, OffsetRange> listInputRanges() {
         Map<TopicPartition, OffsetRange> ranges = new LinkedHashMap<>();
         listInputs().forEach(input -> findLaterRange(input).ifPresent(range -> ranges.put(input, range)));
@@ -168,7 +183,9 @@ final class MirroredSnapshot {
                 && writers.hasOtherWriterBefore(partition, offset.getAsLong())) {
             log.printLine("Task " + task + ": snapshot " + snapshot.entry().number() + " does not fit, because "
                     + partition + " has records of two producers before offset " + offset.getAsLong()
-                    + ". If both were the mirror, pass --mirror-first");
+                    + (writers.isMirrorFirst()
+                            ? ", despite --mirror-first"
+                            : ". If both were the mirror, pass --mirror-first"));
             return Optional.empty();
         }
         return offset.stream()

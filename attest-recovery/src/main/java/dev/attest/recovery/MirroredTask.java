@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,16 @@ final class MirroredTask {
         } else {
             compareResults(log, selected, outputs);
         }
+        List<TopicPartition> expired = Stream.concat(selected.listInputs().stream(), outputs.stream())
+                .filter(selected::mayLackLaterRecords)
+                .toList();
+        if (!expired.isEmpty()) {
+            addLoss(
+                    Loss.Kind.INCOMPLETE_STATE,
+                    "snapshot " + snapshot.entry().number() + " is older than the retention of " + expired
+                            + ", which lack its last records. The state lacks any later records that have expired."
+                            + " Pass a current copy of the store if there is one");
+        }
         inputRanges.forEach((input, range) -> checkWriters(selected, input, range.start()));
     }
 
@@ -123,8 +134,8 @@ final class MirroredTask {
                     "nothing proves that each producer ID of the processed records in " + input
                             + " is the mirror's. "
                             + (selected.getWriters().isMirrorFirst()
-                                    ? "A producer that has sent the first unmirrored records again, with their timestamps, looks the"
-                                            + " same. Its records would get no result besides those of their originals"
+                                    ? "A producer that has sent the first unmirrored records again, with their timestamps, or has"
+                                            + " written before the mirror had stopped, looks the same. Its records would get no result of their own"
                                     : "Records of another producer among them would get no result."
                                             + " If the producers waited for the mirror to stop, pass --mirror-first"));
         }
@@ -269,7 +280,7 @@ final class MirroredTask {
         TopicPartition imports = Objects.requireNonNull(TaskImports.findImports(log, partition, located))
                 .partition();
         long importStart = FormerPositions.getOffset(located, imports.topic());
-        long importEnd = Math.max(importStart, appendImports(log, format, output, results.importedRange(), imports));
+        long importEnd = Math.max(importStart, appendImports(log, format, output, results, imports));
         TopicPartition input = inputRanges.keySet().iterator().next();
         long startOffset = FormerPositions.getOffset(located, input.topic());
         InputProgress progress = ReplayExpectation.replaceAttribute(
@@ -299,12 +310,19 @@ final class MirroredTask {
 
     /** Returns the offset after the last import, or 0. */
     private static long appendImports(
-            DamagedLog log, ResultFormat format, TopicPartition output, OffsetRange range, TopicPartition imports) {
+            DamagedLog log,
+            ResultFormat format,
+            TopicPartition output,
+            MirroredResults.Pairing pairing,
+            TopicPartition imports) {
+        OffsetRange range = pairing.importedRange();
         Deque<CompletableFuture<AppendResult>> appends = new ArrayDeque<>();
-        try (RecordScanner results = new RecordScanner(log, output, range.start(), range.end())) {
+        try (RecordScanner results = new RecordScanner(log, output, range.start(), range.end());
+                SkippedRecords inputs = new SkippedRecords(log, format, pairing.skippedRanges())) {
             while (results.advance()) {
                 ConsumerRecord<byte[], byte[]> result = results.copyRecord();
-                if (TaskResults.parseResult(format, result) == null) {
+                RecordSummary summary = TaskResults.parseResult(format, result);
+                if (summary == null) {
                     continue;
                 }
                 appends.add(log.getWritingLog()
@@ -312,7 +330,9 @@ final class MirroredTask {
                                 imports,
                                 Math.max(0, result.timestamp()),
                                 null,
-                                format.imports().resultEncoder().apply(result.key(), result.value())));
+                                format.imports()
+                                        .resultEncoder()
+                                        .encodeResult(result.key(), result.value(), inputs.takeValue(summary))));
                 if (appends.size() > MAX_PENDING_APPEND_COUNT) {
                     var unused = log.waitForResult("an append to " + imports, appends.remove());
                 }

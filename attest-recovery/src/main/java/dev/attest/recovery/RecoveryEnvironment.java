@@ -59,6 +59,11 @@ public interface RecoveryEnvironment {
     /** Returns the offsets of {@link Log#publishOffsets}. Each is a position that a task once committed. */
     Map<TopicPartition, Long> readPublishedOffsets();
 
+    /** Returns the {@code retention.ms} of {@code topic}, or {@link Long#MAX_VALUE} if that is unlimited. */
+    default long fetchRetentionMs(String topic) {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the job whose results the actions can read, or null. */
     @Nullable
     ResultFormat getResultFormat();

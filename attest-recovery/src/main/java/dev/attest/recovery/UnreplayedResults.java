@@ -42,6 +42,9 @@ final class UnreplayedResults {
     /** The pairs of producers that are not known to be the mirror. */
     private final List<Pair> unprovenPairs = new ArrayList<>();
 
+    /** The ranges of {@link #addPairedRecord}, by the number of {@link #records} before each. */
+    private final Map<Integer, OffsetRange> pairedRanges = new HashMap<>();
+
     private int resultCount;
     private OptionalLong suspectOffset = OptionalLong.empty();
 
@@ -60,6 +63,18 @@ final class UnreplayedResults {
                 .computeIfAbsent(producerId, key -> new ArrayList<>())
                 .add(records.size());
         records.add(record);
+    }
+
+    /** Adds the next record, whose result the caller has found and does not add. */
+    void addPairedRecord(long offset) {
+        pairedRanges.merge(
+                records.size(),
+                new OffsetRange(offset, offset + 1),
+                (earlier, next) -> new OffsetRange(earlier.start(), next.end()));
+    }
+
+    boolean hasRecords() {
+        return !records.isEmpty();
     }
 
     /** A rejection has no ID. */
@@ -98,17 +113,28 @@ final class UnreplayedResults {
         unprovenPairs.stream()
                 .filter(pair -> pair.result().index > firstMissingIndex)
                 .forEach(pair -> hasResult[pair.recordIndex()] = false);
+        return listRanges(hasResult);
+    }
+
+    private List<OffsetRange> listRanges(boolean[] hasResult) {
         List<OffsetRange> ranges = new ArrayList<>();
-        for (int index = 0; index < records.size(); index++) {
-            long offset = records.get(index).inputOffset();
-            if (hasResult[index]) {
-                long start = index > 0 && hasResult[index - 1]
-                        ? ranges.remove(ranges.size() - 1).start()
-                        : offset;
-                ranges.add(new OffsetRange(start, offset + 1));
+        for (int index = 0; index <= records.size(); index++) {
+            OffsetRange paired = pairedRanges.get(index);
+            boolean extendsLast = index > 0 && hasResult[index - 1];
+            if (paired != null) {
+                addRange(ranges, paired, extendsLast);
+            }
+            if (index < records.size() && hasResult[index]) {
+                long offset = records.get(index).inputOffset();
+                addRange(ranges, new OffsetRange(offset, offset + 1), extendsLast || paired != null);
             }
         }
         return ranges;
+    }
+
+    private static void addRange(List<OffsetRange> ranges, OffsetRange range, boolean extendsLast) {
+        ranges.add(
+                extendsLast ? new OffsetRange(ranges.remove(ranges.size() - 1).start(), range.end()) : range);
     }
 
     private List<Pair> pairProducer(long producerId, List<Integer> indexes, boolean isKnownMirror) {

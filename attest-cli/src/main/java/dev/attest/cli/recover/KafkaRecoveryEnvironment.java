@@ -21,6 +21,7 @@ import dev.attest.store.io.FileSystem;
 import dev.attest.store.io.LocalFileSystem;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 
 /** Runs the recovery actions on a Kafka cluster and the local file system. */
@@ -49,6 +51,7 @@ public final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
     private final BlockingScheduling scheduling = new BlockingScheduling();
     private final RandomGenerator random = new SecureRandom();
     private final FileSystem fileSystem = new LocalFileSystem();
+    private final Map<String, Long> retentionsMs = new HashMap<>();
 
     public KafkaRecoveryEnvironment(ConnectionOptions connection) {
         this.connection = connection;
@@ -163,6 +166,23 @@ public final class KafkaRecoveryEnvironment implements RecoveryEnvironment {
                 .filter(entry -> entry.getValue() != null)
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, entry -> entry.getValue().offset()));
+    }
+
+    @Override
+    public long fetchRetentionMs(String topic) {
+        return retentionsMs.computeIfAbsent(topic, this::describeRetentionMs);
+    }
+
+    private long describeRetentionMs(String topic) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        long retentionMs = callAdmin(
+                        admin -> admin.describeConfigs(List.of(resource)).all())
+                .values()
+                .stream()
+                .mapToLong(settings -> Long.parseLong(
+                        settings.get(TopicConfig.RETENTION_MS_CONFIG).value()))
+                .sum();
+        return retentionMs < 0 ? Long.MAX_VALUE : retentionMs;
     }
 
     private <T> T callAdmin(Function<Admin, KafkaFuture<T>> call) {

@@ -1,15 +1,15 @@
 package dev.attest.cli.state;
 
-import org.jspecify.annotations.Nullable;
+import dev.attest.cli.common.ControlSnapshot;
+import dev.attest.control.ControlRecord.Halt;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
-import dev.attest.control.ControlRecord.Halt;
-import dev.attest.cli.common.ControlSnapshot;
 import dev.attest.log.InputNames;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a command from answering out of a changelog that has lost commits. */
 final class StaleStateCheck {

@@ -48,6 +48,7 @@ final class RecoverProcess implements RecoveryEnvironment {
     private Map<TopicPartition, Long> publishedOffsets = Map.of();
     private long remainingPauseCount = Long.MAX_VALUE;
     private boolean isWriting;
+    private long retentionMs = Long.MAX_VALUE;
     private boolean hasResultFormat = true;
 
     RecoverProcess(Environment environment, Fleet fleet, History history, StateDisk disk) {
@@ -217,5 +218,14 @@ final class RecoverProcess implements RecoveryEnvironment {
                 getRandom())) {
             action.accept(directory);
         }
+    }
+
+    void setRetentionMs(long value) {
+        retentionMs = value;
+    }
+
+    @Override
+    public long fetchRetentionMs(String topic) {
+        return retentionMs;
     }
 }

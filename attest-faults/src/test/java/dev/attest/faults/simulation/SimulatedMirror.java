@@ -16,6 +16,7 @@ final class SimulatedMirror {
     private final Map<TopicPartition, Long> offsets = new HashMap<>();
     private final Map<TopicPartition, Long> producerIds = new HashMap<>();
     private long nextProducerId = 1L << 40;
+    private long timestampShiftMs;
 
     SimulatedMirror(SimulatedCluster source, SimulatedCluster target) {
         this.source = source;
@@ -51,6 +52,11 @@ final class SimulatedMirror {
         partitions.forEach(partition -> producerIds.put(partition, producerId));
     }
 
+    /** Gives each further record and its result two different times, as a mirror does for records without a timestamp. */
+    void replaceTimestamps() {
+        timestampShiftMs = 1;
+    }
+
     /** Copies the records from {@code offset} on again, as a mirror without exactly-once delivery does after a crash. */
     void rewindTo(TopicPartition partition, long offset) {
         offsets.put(partition, offset);
@@ -67,7 +73,7 @@ final class SimulatedMirror {
         records.forEach(record -> transaction.append(new ProducerRecord<>(
                 record.topic(),
                 record.partition(),
-                record.timestamp(),
+                record.timestamp() + (record.topic().equals(Region.INPUT) ? 1 : 2) * timestampShiftMs,
                 record.key(),
                 record.value(),
                 record.headers())));

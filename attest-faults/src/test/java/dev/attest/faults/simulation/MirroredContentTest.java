@@ -1,0 +1,171 @@
+package dev.attest.faults.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.attest.control.ControlRecord.RecordDecision;
+import dev.attest.control.ControlWriter;
+import dev.attest.faults.KnownBug;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.payments.ImportBatch;
+import dev.attest.payments.Payments;
+import dev.attest.payments.Total;
+import dev.attest.plan.AcceptanceRequiredException;
+import dev.attest.plan.Loss;
+import dev.attest.plan.Plan;
+import dev.attest.program.RecordId;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A failover whose mirror has other timestamps or writers, has expired, or has results that follow a lost import. */
+class MirroredContentTest extends RegionTestBase {
+    private static final String IMPORTS = Payments.IMPORTS.resolveName("app");
+
+    private int paymentCount;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsWithoutATimestampKeepTheirMirroredResults(boolean hasOtherProducer) {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(20);
+        run.mirrorAll();
+        run.sendPayments(run.target, hasOtherProducer ? 5 : 0);
+        processWithoutSnapshot(8);
+        run.mirror.replaceTimestamps();
+        run.mirrorAll();
+        failOver();
+    }
+
+    @Test
+    void snapshotWithAnExpiredTailIsExactOnlyWithinTheRetention() {
+        mirrorUpToSnapshot();
+        deleteRecords(run.source);
+        takeSnapshot();
+        processWithoutSnapshot(50);
+        run.mirrorAll();
+        deleteRecords(run.target);
+        run.stopSource();
+        RecoverProcess process = run.target.createProcess();
+        // The workers' clocks are wrong by years.
+        process.setRetentionMs(Long.MIN_VALUE);
+
+        Plan plan = catchThrowableOfType(
+                        AcceptanceRequiredException.class,
+                        () -> run.target.runRestore(process, /* isSourceStopped= */ true, Set.of()))
+                .getPlan();
+        assertThat(plan.losses()).extracting(Loss::kind).containsExactly(Loss.Kind.INCOMPLETE_STATE);
+    }
+
+    private void deleteRecords(Region region) {
+        List.of(INPUT, OUTPUT).stream()
+                .map(name -> getPartition(region, name))
+                .forEach(partition ->
+                        partition.deleteBefore(partition.getOffsets().end()));
+    }
+
+    @Test
+    void listedProducerIsAPrintedLossDespiteMirrorFirst() {
+        writeBeforeTheMirrorReachesASnapshot(() -> {
+            var transaction = run.target.getCluster().beginTransaction();
+            transaction.append(run.ledger.createPayment());
+            transaction.commit();
+        });
+        expectPlan(Loss.Kind.MISSING_RESULTS);
+    }
+
+    @Test
+    @KnownBug("results of the second cluster")
+    void recordOfAProducerWithoutAnIdGetsItsResultDespiteMirrorFirst() {
+        writeBeforeTheMirrorReachesASnapshot(() -> run.target.getCluster().append(run.ledger.createPayment()));
+        restoreTasks();
+        run.runFor(10_000);
+        assertThat(run.target.readRecords(Region.OUTPUT, 0).size())
+                .as("results of the second cluster")
+                .isEqualTo(run.target.readRecords(Region.INPUT, 0).size());
+    }
+
+    private void writeBeforeTheMirrorReachesASnapshot(Runnable write) {
+        mirrorUpToSnapshot();
+        run.sendPayments(run.source, 1_200);
+        takeSnapshot();
+        write.run();
+        run.runFor(500);
+        run.mirrorAll();
+        run.target.isMirrorFirst = true;
+        run.stopSource();
+    }
+
+    private void importOpening(Region region, Total opening) {
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal("acme".getBytes(UTF_8), "EUR".getBytes(UTF_8), opening);
+        region.getCluster().append(new ProducerRecord<>(IMPORTS, 0, 0L, null, batch.toByteArray()));
+        run.runFor(2_000);
+    }
+
+    /** Returns the result, once the region has written it. */
+    private String sendPayment(Region region) {
+        String value = "{\"payment_id\":\"p" + paymentCount++ + "\",\"amount_minor\":2,\"currency\":\"EUR\"}";
+        region.getCluster()
+                .append(new ProducerRecord<>(
+                        Region.INPUT, 0, run.scheduler.getEpochMs(), "acme".getBytes(UTF_8), value.getBytes(UTF_8)));
+        run.runFor(5_000);
+        var results = region.readRecords(Region.OUTPUT, 0);
+        return new String(results.get(results.size() - 1).value(), UTF_8);
+    }
+
+    private void loseImport(Total opening) {
+        mirrorUpToSnapshot();
+        processWithoutSnapshot(0);
+        importOpening(run.source, opening);
+        sendPayment(run.source);
+        sendPayment(run.source);
+        run.source.stopWorkers();
+    }
+
+    @Test
+    void repeatedImportCountsOnceIfThePaymentsAreMirrored() {
+        loseImport(new Total(5_000, 0));
+        // Another producer's record keeps the task from replaying the mirror's.
+        run.sendPayments(run.target, 1);
+        run.mirrorAll();
+        restoreTasks();
+
+        importOpening(run.target, new Total(5_000, 0));
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":5006,\"payment_count\":3,");
+    }
+
+    @Test
+    void oneSkipPassesTheResultsThatFollowALostImport() {
+        loseImport(new Total(5_000, 10));
+        run.sendPayments(run.target, 1);
+        run.mirrorAll();
+        assertThatThrownBy(this::restoreTasks).hasMessageContaining("FAILED_RECORD");
+
+        RecoverProcess process = run.target.createProcess();
+        Topics topics = run.target.environment.getTopics();
+        var topicId = run.target
+                .getCluster()
+                .describeTopics(List.of(IMPORTS))
+                .topics()
+                .get(IMPORTS)
+                .id();
+        try (Log log = process.connectForWriting(topics)) {
+            var append = new ControlWriter(log, topics.getControl())
+                    .append(new RecordDecision(new RecordId(IMPORTS, 0, 0), topicId, RecordDecision.Action.SKIP));
+            assertThat(process.getScheduling().waitForResult("the decision", append))
+                    .isPositive();
+        }
+        run.runFor(10_000);
+        restoreTasks();
+
+        importOpening(run.target, new Total(5_000, 10));
+        assertThat(sendPayment(run.target)).contains("\"total_minor\":5006,\"payment_count\":13,");
+    }
+}
