@@ -146,6 +146,11 @@ public record Application(
             return factory instanceof Processors.ForwardingFactory;
         }
 
+        /** Returns the stage of {@link Processors#forwardTable}, or null for any other processor. */
+        public @Nullable Topic<K, V> findForwardingStage() {
+            return factory instanceof Processors.ForwardingFactory<K, V> forwarding ? forwarding.stage() : null;
+        }
+
         /** Returns the store of {@link Processors#materialize}, or null for any other processor. */
         public @Nullable KeyValueSpec<K, V> findMaterializedStore() {
             return factory instanceof Processors.MaterializingFactory<K, V> materializing

@@ -33,6 +33,8 @@ public final class ApplicationBuilder {
     private final List<String> droppedStores = new ArrayList<>();
     private final List<Topic<?, ?>> droppedTopics = new ArrayList<>();
     private final List<StateLifecycle.Migration> migrations = new ArrayList<>();
+    private final List<StoreDescription> descriptions = new ArrayList<>();
+    private final List<StateLifecycle.AcceptedFormat> acceptedFormats = new ArrayList<>();
     private final Set<String> declarations = new HashSet<>();
     private final Map<Topic<?, ?>, List<Resource>> inputUses = new HashMap<>();
     private final Map<String, List<Resource>> handlerUses = new HashMap<>();
@@ -376,6 +378,22 @@ public final class ApplicationBuilder {
         return this;
     }
 
+    /**
+     * Declares that the store, timers or windows {@code name} write the same bytes, with the same meaning, as they did with {@code
+     * formerFormat}. A version whose Serde has another class is refused without this, and the refusal quotes that format.
+     */
+    public ApplicationBuilder acceptStoreFormat(String name, String formerFormat) {
+        acceptedFormats.add(new StateLifecycle.AcceptedFormat(name, formerFormat));
+        return this;
+    }
+
+    /** Describes a store of this application, so that a version that gives its entries another meaning is refused. */
+    public ApplicationBuilder describeStore(StoreDescription description) {
+        addDeclaration("the description of store " + description.name());
+        descriptions.add(description);
+        return this;
+    }
+
     /** Adds a query for {@link dev.attest.RunningWorker#runQuery}. */
     public ApplicationBuilder addQuery(QuerySpec<?, ?> spec) {
         addDeclaration("query " + spec.name());
@@ -432,7 +450,9 @@ public final class ApplicationBuilder {
                         List.copyOf(erasures),
                         List.copyOf(droppedStores),
                         List.copyOf(droppedTopics),
-                        List.copyOf(migrations)));
+                        List.copyOf(migrations),
+List.copyOf(descriptions),
+List.copyOf(acceptedFormats)));
         checkOrder(application);
         inputs.forEach(input -> checkPartitionCount(input, application));
         LifecycleChecks.checkApplication(application);

@@ -22,6 +22,12 @@ final class LifecycleChecks {
                     application.inputs().stream().noneMatch(application::isStage),
                     "addErasure() needs an application without a repartition stage");
         }
+        Stream.concat(
+                        lifecycle.descriptions().stream().map(StoreDescription::name),
+                        lifecycle.acceptedFormats().stream().map(StateLifecycle.AcceptedFormat::storeName))
+                .forEach(name -> require(
+                        stores.stream().anyMatch(store -> store.name().equals(name)),
+                        "acceptStoreFormat() or describeStore() names store " + name + ", which is not declared"));
         for (String name : lifecycle.droppedStores()) {
             require(
                     stores.stream().noneMatch(store -> store.name().equals(name)),

@@ -12,14 +12,30 @@ import org.jspecify.annotations.Nullable;
  * @param erasures see {@link ApplicationBuilder#addErasure(KeyValueSpec, Function)}
  * @param droppedStores see {@link ApplicationBuilder#dropStore}
  * @param droppedTopics see {@link ApplicationBuilder#dropTopic}
+ * @param descriptions see {@link ApplicationBuilder#describeStore}
+ * @param acceptedFormats see {@link ApplicationBuilder#acceptStoreFormat}
  */
 public record StateLifecycle(
         List<Erasure<?>> erasures,
         List<String> droppedStores,
         List<Topic<?, ?>> droppedTopics,
-        List<Migration> migrations) {
+        List<Migration> migrations,
+        List<StoreDescription> descriptions,
+        List<AcceptedFormat> acceptedFormats) {
     /** That of an application that declares nothing. */
     public static final StateLifecycle NONE = new StateLifecycle(List.of(), List.of(), List.of(), List.of());
+
+    /** Describes a lifecycle without descriptions or accepted formats. */
+    public StateLifecycle(
+            List<Erasure<?>> erasures,
+            List<String> droppedStores,
+            List<Topic<?, ?>> droppedTopics,
+            List<Migration> migrations) {
+        this(erasures, droppedStores, droppedTopics, migrations, List.of(), List.of());
+    }
+
+    /** The arguments of {@link ApplicationBuilder#acceptStoreFormat}. */
+    public record AcceptedFormat(String storeName, String format) {}
 
     /** A store whose entries an erasure deletes, and the function that gives the subject of a key, or null. */
     public record Erasure<K>(StoreSpec store, Serde<K> keySerde, Function<K, byte @Nullable []> toSubject) {}

@@ -1,5 +1,12 @@
 package dev.attest.dsl;
 
+import java.util.stream.Collectors;
+import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.common.serialization.Serde;
+import dev.attest.api.WindowSpec;
+import dev.attest.api.StoreDescription;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.KeyValueSpec;
@@ -55,6 +62,14 @@ final class Graph {
             }
         }
 
+        boolean writesTo(Caller reader) {
+            Topic<?, ?> topic = reader.input();
+            return topic != null
+                    && listResources().stream()
+                            .anyMatch(resource -> resource instanceof Topic<?, ?> output
+                                    && identifyTopic(output).equals(identifyTopic(topic)));
+        }
+
         List<Resource> listResources() {
             return listSteps().stream()
                     .flatMap(each -> each.getResources().stream())
@@ -68,6 +83,8 @@ final class Graph {
     private final List<Caller> callers = new ArrayList<>();
     private final Set<String> stepNames = new HashSet<>();
     private final Map<String, StoreSpec> stores = new LinkedHashMap<>();
+    private final Map<String, StoreDescription> descriptions = new LinkedHashMap<>();
+    private final Set<Step<?, ?>> windowedSteps = new HashSet<>();
     private final Map<String, Output> outputs = new LinkedHashMap<>();
     private final Map<String, Integer> countsByOperation = new HashMap<>();
 
@@ -142,6 +159,43 @@ final class Graph {
         return store;
     }
 
+    /** Records what the entries of {@code store} mean. The texts are stored, so they must be the same in every release. */
+    void describeStore(StoreSpec store, String operation, Serde<?> keySerde, Serde<?> valueSerde, String layout) {
+        descriptions.put(
+                store.name(), new StoreDescription(store.name(), operation, keySerde, valueSerde, layout, null, false));
+    }
+
+    /** Records that {@code store} has the latest rows of {@code input}. */
+    void describeTable(StoreSpec store, Topic<?, ?> input) {
+        descriptions.put(
+                store.name(),
+                new StoreDescription(store.name(), "", input.keySerde(), input.valueSerde(), "", input, false));
+    }
+
+    /** Declares that a record can be late for {@code step}. */
+    void addWindowedStep(Step<?, ?> step) {
+        windowedSteps.add(step);
+    }
+
+    /** Returns whether the results of the handler of the store {@code name} can reach windows or a join. */
+    private boolean feedsWindows(String name) {
+        Deque<Caller> pending = streamCallers()
+                .filter(caller -> caller.kind() == CallerKind.HANDLER
+                        && caller.step().getResources().contains(stores.get(name)))
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        Set<Caller> visited = new HashSet<>(pending);
+        while (!pending.isEmpty()) {
+            Caller caller = pending.removeFirst();
+            if (!Collections.disjoint(caller.listSteps(), windowedSteps)) {
+                return true;
+            }
+            streamCallers()
+                    .filter(reader -> caller.writesTo(reader) && visited.add(reader))
+                    .forEach(pending::addLast);
+        }
+        return false;
+    }
+
     void addOutput(String label, Topic<?, ?> topic, Partitioning partitioning) {
         Output existing = outputs.putIfAbsent(identifyTopic(topic), new Output(topic, partitioning));
         if (existing != null && existing.partitioning() != partitioning) {
@@ -174,6 +228,14 @@ final class Graph {
                 builder.addStore(set);
             }
         }
+        descriptions.forEach((name, store) -> builder.describeStore(new StoreDescription(
+                name,
+                store.operation(),
+                store.keySerde(),
+                store.valueSerde(),
+                store.layout(),
+                store.tableInput(),
+                stores.get(name) instanceof WindowSpec && feedsWindows(name))));
         callers.stream()
                 .filter(caller -> caller.step().isOmitted())
                 .forEach(caller -> outputs.remove(identifyTopic(Objects.requireNonNull(caller.input()))));

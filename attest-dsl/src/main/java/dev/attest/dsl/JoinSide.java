@@ -40,11 +40,17 @@ final class JoinSide<K, V> {
     private final KeyValueSpec<K, KeyState> keySpec;
     private final TimerSpec<K> timerSpec;
 
-    /** A record's window closes {@code delayMs} after its timestamp. */
-    JoinSide(Graph graph, String label, String name, Serde<K> keySerde, Serde<V> valueSerde, long delayMs) {
-        this.delayMs = delayMs;
+    /** A record matches those up to {@code afterMs} later, and its window closes {@code graceMs} after that. */
+    JoinSide(Graph graph, String label, String name, Serde<K> keySerde, Serde<V> valueSerde, long afterMs, long graceMs) {
+        delayMs = afterMs + graceMs + 1;
         entrySpec = graph.addStore(
                 label, () -> KeyValueSpec.of(name, TimedKey.createSerde(keySerde), createEntrySerde(valueSerde)));
+        graph.describeStore(
+                entrySpec,
+                "join",
+                keySerde,
+                valueSerde,
+                "records that match for " + afterMs + " ms with a grace period of " + graceMs + " ms");
         keySpec = graph.addStore(label, () -> KeyValueSpec.of(name + "-keys", keySerde, KEY_STATES));
         timerSpec = graph.addStore(label, () -> TimerSpec.of(name + "-timers-" + delayMs, keySerde));
     }

@@ -333,6 +333,7 @@ public final class KStream<K, V> {
 
     /** Declares where {@code user} writes the late records of this stream. */
     LateOutput<K, V> addLateOutput(Step<?, ?> user) {
+        graph.addWindowedStep(user);
         if (lateTopic != null) {
             graph.addOutput(user.getLabel(), lateTopic, Partitioning.SAME_AS_INPUT);
             user.addBranch(new Step<K, V>("late(" + lateTopic.name() + ")")
@@ -428,6 +429,7 @@ public final class KStream<K, V> {
         String label = graph.createLabel(operation, name);
         KStream<K, V> input = requirePartitioned(label, name);
         KeyValueSpec<K, A> store = graph.addStore(label, () -> KeyValueSpec.of(name, input.getKeySerde(label), serde));
+        graph.describeStore(store, operation, store.keySerde(), serde, "");
         Step<K, A> added = new Step<K, A>(label).addResources(store).markTerminal();
         KStream<K, A> updates = input.addStep(added, input.shape.withValueSerde(serde), (task, next) -> {
             KeyValueStore<K, A> rows = task.getKeyValueStore(store);

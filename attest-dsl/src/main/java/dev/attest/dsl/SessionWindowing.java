@@ -51,6 +51,8 @@ record SessionWindowing(SessionWindows windows) implements Windowing {
                             aggregation.name(),
                             aggregation.getKeySerde(),
                             OpenSessions.createSerde(aggregation.serde())));
+            aggregation.describeStore(
+                    sessionSpec, "sessions with a gap of " + gapMs + " ms that close after " + delayMs + " ms");
             timerSpec = graph.addStore(
                     aggregation.label(),
                     () -> TimerSpec.of(

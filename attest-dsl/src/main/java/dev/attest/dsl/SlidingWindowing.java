@@ -46,6 +46,8 @@ record SlidingWindowing(SlidingWindows windows) implements Windowing {
                     aggregation.label(),
                     () -> KeyValueSpec.of(
                             aggregation.name(), TimedKey.createSerde(aggregation.getKeySerde()), aggregation.serde()));
+            aggregation.describeStore(
+                    partSpec, "sliding windows of " + differenceMs + " ms that close after " + delayMs + " ms");
             timerSpec = graph.addStore(
                     aggregation.label(),
                     () -> TimerSpec.of(

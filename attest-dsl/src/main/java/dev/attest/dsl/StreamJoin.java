@@ -70,7 +70,7 @@ final class StreamJoin<K, V, W, R> {
             String name, KStream<K, T> stream, long beforeMs, long afterMs, boolean keepsUnmatched) {
         KStream<K, T> input = stream.withKeySerde(keySerde).requirePartitioned(label, name);
         JoinSide<K, T> side = new JoinSide<>(
-                graph, label, name, keySerde, input.getShape().requireValueSerde(label), afterMs + graceMs + 1);
+                graph, label, name, keySerde, input.getShape().requireValueSerde(label), afterMs, graceMs);
         return new Input<>(name, input, side, beforeMs, afterMs, keepsUnmatched);
     }
 

@@ -84,6 +84,7 @@ public final class StreamsBuilder {
     private <K, V> KTable<K, V> addTable(String label, String name, Topic<K, V> topic) {
         KeyValueSpec<K, V> store =
                 graph.addStore(label, () -> KeyValueSpec.of(name, topic.keySerde(), topic.valueSerde()));
+        graph.describeTable(store, topic);
         Step<K, V> step = new Step<K, V>(label).addResources(store).markTerminal();
         graph.addCaller(
                 Graph.CallerKind.TABLE,

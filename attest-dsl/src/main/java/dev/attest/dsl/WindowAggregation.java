@@ -1,5 +1,6 @@
 package dev.attest.dsl;
 
+import dev.attest.api.StoreSpec;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Resource;
 import dev.attest.api.TaskContext;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record WindowAggregation<K, V, A>(
         KStream<K, V> input,
+        String operation,
         String name,
         String label,
         Update<K, V, A> update,
@@ -30,7 +32,7 @@ record WindowAggregation<K, V, A>(
 
     /** Returns this aggregation behind a stage, if its input needs one. */
     WindowAggregation<K, V, A> requirePartitioned() {
-        return new WindowAggregation<>(input.requirePartitioned(label, name), name, label, update, merger, serde);
+        return new WindowAggregation<>(input.requirePartitioned(label, name), operation, name, label, update, merger, serde);
     }
 
     BinaryOperator<A> requireMerger() {
@@ -39,6 +41,11 @@ record WindowAggregation<K, V, A>(
 
     Serde<K> getKeySerde() {
         return input.getKeySerde(label);
+    }
+
+    /** Records that {@code store} has the aggregates, arranged as {@code layout} says. */
+    void describeStore(StoreSpec store, String layout) {
+        getGraph().describeStore(store, operation, getKeySerde(), serde, layout);
     }
 
     /** Extends {@code grace}, so that the results of earlier windows and joins are on time. */

@@ -61,6 +61,6 @@ public sealed class WindowedStream<K, V> permits TimeWindowedStream {
         String label = stream.getGraph().createLabel(operation, name);
         Update<K, V, A> checked = (key, value, previous) ->
                 Graph.requirePart(update.computeValue(key, value, previous), "aggregate", label);
-        return windowing.addSteps(new WindowAggregation<>(stream, name, label, checked, merger, serde));
+        return windowing.addSteps(new WindowAggregation<>(stream, operation, name, label, checked, merger, serde));
     }
 }

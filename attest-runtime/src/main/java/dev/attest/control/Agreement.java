@@ -158,14 +158,16 @@ public final class Agreement {
         return List.copyOf(storedStores.values());
     }
 
-    /** Returns the history, with only the last of consecutive definitions that have the same topics, stores and retirements. */
+    /** Returns the history, with only the last of consecutive definitions that have the same topics, stores and retirements. Only its last one has semantics. */
     List<Definition> listDistinctDefinitions() {
         return IntStream.range(0, history.size())
                 .filter(index -> index == history.size() - 1
                         || !isSameVersion(
                                 history.get(index).value(),
                                 history.get(index + 1).value()))
-                .mapToObj(index -> history.get(index).value())
+                .mapToObj(index -> index == history.size() - 1
+                        ? history.get(index).value()
+                        : history.get(index).value().withSemantics(null))
                 .toList();
     }
 
@@ -230,6 +232,10 @@ public final class Agreement {
     /** Returns why {@code next} may not follow, or null if it is a rollback to an earlier definition, or retires all that it lacks. */
     @Nullable
     String findConflict(Definition next) {
+        String conflict = SemanticsCheck.findConflict(definition, next);
+        if (conflict != null) {
+            return conflict;
+        }
         if (next.listPartsMissingFrom(definition).isEmpty()
                 && history.stream().anyMatch(epoch -> epoch.value().hasSameParts(next))) {
             return null;

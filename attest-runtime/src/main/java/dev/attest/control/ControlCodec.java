@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.program.Semantics;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.CandidateUpdate;
 import dev.attest.control.ControlRecord.Claim;
@@ -119,6 +120,9 @@ public final class ControlCodec {
 
     private static final TaggedFields.Tag DEFINITION_RETIREMENTS = TaggedFields.Tag.createOptional(2);
     private static final RecordCodec<Retirements> RETIREMENTS_CODEC = new RecordCodec<>(Retirements.class);
+
+    private static final TaggedFields.Tag DEFINITION_SEMANTICS = TaggedFields.Tag.createOptional(3);
+    private static final RecordCodec<Semantics> SEMANTICS_CODEC = new RecordCodec<>(Semantics.class);
 
     private static final TaggedFields.Tag RESTORED_HISTORY = TaggedFields.Tag.createRequired(4);
 
@@ -350,6 +354,10 @@ public final class ControlCodec {
                     DEFINITION_RETIREMENTS,
                     field -> field.writeBytes(RETIREMENTS_CODEC.encode(definition.retirements())));
         }
+        Semantics semantics = definition.semantics();
+        if (semantics != null) {
+            writer.writeTagged(DEFINITION_SEMANTICS, field -> field.writeBytes(SEMANTICS_CODEC.encode(semantics)));
+        }
     }
 
     private static void writeStores(WireWriter writer, SortedMap<String, StoreDefinition> stores) {
@@ -537,7 +545,8 @@ public final class ControlCodec {
                 readStores(reader),
                 reader.readEnum(Partitioner.class),
                 AppliedSettings.NONE,
-                Retirements.NONE);
+                Retirements.NONE,
+                null);
     }
 
     private static Definition addTaggedFields(Definition definition, WireReader reader) {
@@ -546,7 +555,9 @@ public final class ControlCodec {
                         .orElse(AppliedSettings.NONE))
                 .withRetirements(
                         reader.readTagged(DEFINITION_RETIREMENTS, field -> RETIREMENTS_CODEC.decode(field.readBytes()))
-                                .orElse(Retirements.NONE));
+                                .orElse(Retirements.NONE))
+                .withSemantics(reader.readTagged(DEFINITION_SEMANTICS, field -> SEMANTICS_CODEC.decode(field.readBytes()))
+                        .orElse(null));
     }
 
     private static SortedMap<String, StoreDefinition> readStores(WireReader reader) {

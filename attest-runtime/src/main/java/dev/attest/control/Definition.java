@@ -1,5 +1,9 @@
 package dev.attest.control;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.attest.store.FeatureLevel;
+import dev.attest.program.Semantics;
 import dev.attest.api.Partitioner;
 import dev.attest.log.Topics;
 import dev.attest.program.AppliedSettings;
@@ -14,13 +18,19 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
-/** What an application's workers must agree on: each topic's role, the stores with their windows, the partitioner, the settings and the retirements. */
+/**
+ * What an application's workers must agree on: each topic's role, the stores with their windows, the partitioner, the settings, the
+ * retirements and the semantics.
+ *
+ * @param semantics null if they are not recorded, as by a release or in an agreement below feature level 5
+ */
 public record Definition(
         SortedMap<String, TopicRole> topics,
         SortedMap<String, StoreDefinition> stores,
         Partitioner partitioner,
         AppliedSettings settings,
-        Retirements retirements) {
+        Retirements retirements,
+        @Nullable Semantics semantics) {
     /** What the tasks do with a topic. A dead-letter topic is an output. */
     public enum TopicRole {
         INPUT("input"),
@@ -42,7 +52,8 @@ public record Definition(
         return create(program.getTopics(), program.getStores())
                 .withPartitioner(program.getPartitioner())
                 .withSettings(program.getSettings())
-                .withRetirements(program.getRetirements());
+                .withRetirements(program.getRetirements())
+.withSemantics(program.getSemantics());
     }
 
     /** Describes an application that does not check its partitioning, and has no settings. */
@@ -54,19 +65,35 @@ public record Definition(
                         topic, topics.inputs().contains(topic) ? TopicRole.INPUT_AND_OUTPUT : TopicRole.OUTPUT));
         SortedMap<String, StoreDefinition> storesByName = new TreeMap<>();
         stores.forEach(store -> storesByName.put(store.name(), store));
-        return new Definition(roles, storesByName, Partitioner.ANY, AppliedSettings.NONE, Retirements.NONE);
+        return new Definition(roles, storesByName, Partitioner.ANY, AppliedSettings.NONE, Retirements.NONE, null);
     }
 
     public Definition withPartitioner(Partitioner value) {
-        return new Definition(topics, stores, value, settings, retirements);
+        return new Definition(topics, stores, value, settings, retirements, semantics);
     }
 
     public Definition withSettings(AppliedSettings value) {
-        return new Definition(topics, stores, partitioner, value, retirements);
+        return new Definition(topics, stores, partitioner, value, retirements, semantics);
     }
 
     public Definition withRetirements(Retirements value) {
-        return new Definition(topics, stores, partitioner, settings, value);
+        return new Definition(topics, stores, partitioner, settings, value, semantics);
+    }
+
+    public Definition withSemantics(@Nullable Semantics value) {
+        return new Definition(topics, stores, partitioner, settings, retirements, value);
+    }
+
+    /** Returns what may be agreed at {@code level}. A worker of an earlier release would change the job and not its semantics. */
+    public Definition forLevel(FeatureLevel level) {
+        return level.isAtLeast(FeatureLevel.LEVEL_5) ? this : withSemantics(null);
+    }
+
+    /** Returns whether the two are equal in all that both have recorded. */
+    public boolean matches(Definition other) {
+        return semantics == null || other.semantics == null
+                ? withSemantics(null).equals(other.withSemantics(null))
+                : equals(other);
     }
 
     /**
@@ -77,7 +104,16 @@ public record Definition(
         return partitioner == agreed.partitioner
                 && settings.equals(agreed.settings)
                 && retirements.droppedTopics().stream().noneMatch(topic -> agreed.topics.containsKey(topic))
-                && removeOutputs().hasSameParts(agreed.removeOutputs());
+                && removeOutputs().hasSameParts(agreed.removeOutputs())
+                && !hasOtherOrder(agreed)
+                && SemanticsCheck.findConflict(agreed, this) == null;
+    }
+
+    /** A task that orders a stage waits for the promises of all others. */
+    private boolean hasOtherOrder(Definition other) {
+        return semantics != null
+                && other.semantics != null
+                && semantics.hasOrderedStages() != other.semantics.hasOrderedStages();
     }
 
     private Definition removeOutputs() {
@@ -146,13 +182,18 @@ public record Definition(
         if (!retirements.equals(previous.retirements)) {
             changes.add("declares other drops or migrations");
         }
+        if (hasOtherOrder(previous)) {
+            changes.add("changes whether stages are ordered");
+        } else if (changes.isEmpty() && !Objects.equals(semantics, previous.semantics)) {
+            changes.add("records the formats of the stores");
+        }
         return changes.isEmpty() ? "changes nothing" : String.join(", ", changes);
     }
 
     /** Returns the part of this definition that has the given names. */
     Definition retainParts(Set<String> topicNames, Set<String> storeNames) {
         Definition part =
-                new Definition(new TreeMap<>(topics), new TreeMap<>(stores), partitioner, settings, retirements);
+                new Definition(new TreeMap<>(topics), new TreeMap<>(stores), partitioner, settings, retirements, semantics);
         part.topics.keySet().retainAll(topicNames);
         part.stores.keySet().retainAll(storeNames);
         return part;
@@ -163,7 +204,7 @@ public record Definition(
         SortedMap<String, StoreDefinition> changed = new TreeMap<>();
         stores.forEach((name, store) ->
                 changed.put(name, new StoreDefinition(name, store.kind(), computeSeconds.applyAsLong(store))));
-        return new Definition(topics, changed, partitioner, settings, retirements);
+        return new Definition(topics, changed, partitioner, settings, retirements, semantics);
     }
 
     private SortedSet<String> listParts() {

@@ -85,7 +85,8 @@ final class DefinitionMigration implements AutoCloseable {
             topicNames.addAll(identity.topics().keySet());
             storeNames.addAll(identity.stores().keySet());
         }
-        return own.retainParts(topicNames, storeNames).withWindows(store -> {
+        // The coordinator records the semantics once all workers have the same.
+        return own.withSemantics(null).retainParts(topicNames, storeNames).withWindows(store -> {
             long pinnedSeconds = Identities.getPinnedWindowSeconds(identities, store.name());
             return pinnedSeconds > 0 ? pinnedSeconds : store.windowSeconds();
         });

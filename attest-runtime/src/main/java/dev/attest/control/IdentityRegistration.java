@@ -237,7 +237,7 @@ final class IdentityRegistration implements AutoCloseable {
         }
         Definition first = identities.isEmpty() ? own : migratedDefinition;
         if (first != null && pollMinimumLevel(actual)) {
-            reconciler.append(new ControlRecord.Proposal(1, context.nonces().get(), first));
+            reconciler.append(new ControlRecord.Proposal(1, context.nonces().get(), first.forLevel(level)));
         }
     }
 
@@ -354,7 +354,7 @@ final class IdentityRegistration implements AutoCloseable {
     }
 
     private void logDifference(Agreement agreement) {
-        if (!own.equals(agreement.getDefinition())) {
+        if (!own.matches(agreement.getDefinition())) {
             LOGGER.warn(
                     "This worker's definition {}. Until that is agreed, this worker {}. See 'attest upgrade'",
                     own.describeChange(agreement.getDefinition()),

@@ -150,9 +150,10 @@ public final class UpgradeCoordinator {
         for (Definition next : control.getRoster().listDefinitions()) {
             if (!next.canRunUnder(agreed)
                     && agreed.listPartsMissingFrom(next).isEmpty()
+                    && SemanticsCheck.findConflict(agreed, next) == null
                     && hasMajority(next, members)) {
                 // A recorded window gets pinned, which requires all workers.
-                Definition proposed = next.withWindows(store ->
+                Definition proposed = next.forLevel(control.getFeatureLevel()).withWindows(store ->
                         agreed.stores().getOrDefault(store.name(), store).windowSeconds());
                 LOGGER.warn("Most workers have a new definition, which {}", proposed.describeChange(agreed));
                 reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), proposed));
@@ -164,7 +165,7 @@ public final class UpgradeCoordinator {
 
     private boolean hasMajority(Definition definition, List<Member> members) {
         long supporterCount = members.stream()
-                .filter(member -> definition.equals(member.definition()) && !isAbsentFor(member, 0))
+                .filter(member -> definition.matches(member.definition()) && !isAbsentFor(member, 0))
                 .count();
         long replacedCount = members.stream()
                 .filter(member -> isAbsentFor(member, REPLACEMENT_TIMEOUT_MS))
@@ -174,27 +175,28 @@ public final class UpgradeCoordinator {
 
     private void changeDefinition(List<Member> members) {
         Agreement agreement = control.getAgreement();
+        Definition recordable = own.forLevel(control.getFeatureLevel());
         boolean isAgreed =
-                agreement != null && agreement.getRecordedDefinition().equals(own);
+                agreement != null && agreement.getRecordedDefinition().equals(recordable);
         members.stream()
                 .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS)
-                        && (isAgreed ? !hasLongerWindow(member) : own.equals(member.definition())))
+                        && (isAgreed ? !hasLongerWindow(member) : own.matches(member.definition())))
                 .forEach(reconciler::appendTombstone);
         if (isAgreed) {
             return;
         }
         List<Member> differing = members.stream()
-                .filter(member -> !own.equals(member.definition()))
+                .filter(member -> !own.matches(member.definition()))
                 .toList();
         if (!areReplaced(differing, members.size() - absentSinceMs.size(), agreement)) {
             return;
         }
         if (agreement == null) {
-            reconciler.append(new ControlRecord.Proposal(1, nonces.get(), own));
+            reconciler.append(new ControlRecord.Proposal(1, nonces.get(), recordable));
             return;
         }
         Definition agreed = agreement.getRecordedDefinition();
-        Definition next = own.withWindows(store -> hasOtherWindow(differing, store)
+        Definition next = recordable.withWindows(store -> hasOtherWindow(differing, store)
                 ? agreed.stores().getOrDefault(store.name(), store).windowSeconds()
                 : store.windowSeconds());
         if (!next.equals(agreed)

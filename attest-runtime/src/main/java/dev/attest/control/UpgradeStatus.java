@@ -28,14 +28,14 @@ public record UpgradeStatus(int featureLevel, List<String> pendingChanges) {
         }
         Agreement agreement = control.getAgreement();
         control.getRoster().listDefinitions().stream()
-                .filter(definition -> agreement == null || !definition.equals(agreement.getDefinition()))
+                .filter(definition -> agreement == null || !definition.matches(agreement.getDefinition()))
                 .forEach(definition -> pendingChanges.add("The definition of %s %s, and waits for %s"
                         .formatted(
-                                listWorkers(control, member -> definition.equals(member.definition())),
+                                listWorkers(control, member -> definition.matches(member.definition())),
                                 agreement == null
                                         ? "is not confirmed by any commit"
                                         : definition.describeChange(agreement.getDefinition()),
-                                listWorkers(control, member -> !definition.equals(member.definition())))));
+                                listWorkers(control, member -> !definition.matches(member.definition())))));
         if (agreement != null
                 && agreement.getDefinition().partitioner() != Partitioner.ANY
                 && control.getCandidateSet(agreement.getCandidateEpoch())

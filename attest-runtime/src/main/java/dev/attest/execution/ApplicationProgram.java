@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.program.Semantics;
 import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
 import dev.attest.api.InputMode;
@@ -145,6 +146,11 @@ public final class ApplicationProgram implements Program {
     @Override
     public Retirements getRetirements() {
         return StoreLayout.listRetirements(application, topics.applicationId());
+    }
+
+    @Override
+    public Semantics getSemantics() {
+        return new SemanticsBuilder(application, topics.applicationId()).build();
     }
 
     @Override

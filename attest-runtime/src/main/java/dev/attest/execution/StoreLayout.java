@@ -46,10 +46,14 @@ final class StoreLayout {
 
     /** Returns the names that the application gives to its stores, timers and windows. */
     static List<String> listNames(Application application) {
+        return listSpecs(application).stream().map(StoreSpec::name).toList();
+    }
+
+    static List<StoreSpec> listSpecs(Application application) {
         List<StoreSpec> specs = new ArrayList<>(application.stores());
         application.timers().forEach(timers -> specs.add(timers.spec()));
         application.windows().forEach(windows -> specs.add(windows.spec()));
-        return specs.stream().map(StoreSpec::name).toList();
+        return specs;
     }
 
     static String getName(KeyValueSpec<?, ?> spec) {

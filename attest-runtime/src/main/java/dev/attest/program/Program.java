@@ -40,6 +40,9 @@ public interface Program {
         return Retirements.NONE;
     }
 
+    /** Calls user code: the factories of the stores' serializers. */
+    Semantics getSemantics();
+
     default boolean hasOrderedStages() {
         return false;
     }

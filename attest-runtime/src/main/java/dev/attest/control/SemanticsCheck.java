@@ -1,0 +1,70 @@
+package dev.attest.control;
+
+import dev.attest.program.Retirements;
+import dev.attest.program.Semantics;
+import dev.attest.store.StoreDefinition;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the changes of {@link Semantics} that would give wrong results. What a definition has not recorded refuses nothing. */
+final class SemanticsCheck {
+    private SemanticsCheck() {}
+
+    /** Returns why {@code next} would misread the state of {@code agreed}, and the way on; or null. */
+    static @Nullable String findConflict(Definition agreed, Definition next) {
+        Semantics own = next.semantics();
+        if (own == null) {
+            return null;
+        }
+        return Stream.<Stream<@Nullable String>>of(
+                        own.tables().stream().map(table -> findTableConflict(agreed, table)),
+                        agreed.stores().values().stream().map(store -> findStoreConflict(agreed, next, store)),
+                        own.lossyMigrations().stream()
+                                .filter(agreed.stores()::containsKey)
+                                .map(SemanticsCheck::describeLossyMigration))
+                .flatMap(conflicts -> conflicts)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** An input continues at its position, so a store that has not had its earlier rows would never get them. */
+    private static @Nullable String findTableConflict(Definition agreed, Semantics.Table table) {
+        Semantics recorded = agreed.semantics();
+        if (!agreed.isInput(table.topic())
+                || (recorded != null && recorded.tables().contains(table))) {
+            return null;
+        }
+        boolean hasStore =
+                agreed.stores().keySet().stream().map(Retirements::getBaseName).anyMatch(table.store()::equals);
+        boolean wasOtherTable = recorded != null
+                && recorded.tables().stream().anyMatch(former -> former.topic().equals(table.topic()));
+        return hasStore && !wasOtherTable
+                ? null
+                : ("it has read topic %s in another way, so this worker's table '%s' would lack the earlier rows. First deploy"
+                                + " a version that drops that topic and any store of its rows, and then add the table")
+                        .formatted(table.topic(), table.store());
+    }
+
+    private static @Nullable String findStoreConflict(Definition agreed, Definition next, StoreDefinition store) {
+        Semantics.Store previous = findStore(agreed, store);
+        Semantics.Store own = findStore(next, store);
+        boolean isRead = next.hasStore(store) || next.retirements().successors().containsKey(store.name());
+        return previous == null || own == null || !isRead
+                ? null
+                : own.findConflict(Retirements.getBaseName(store.name()), previous);
+    }
+
+    private static Semantics.@Nullable Store findStore(Definition definition, StoreDefinition store) {
+        Semantics semantics = definition.semantics();
+        return semantics == null ? null : semantics.stores().get(store.name());
+    }
+
+    private static String describeLossyMigration(String formerName) {
+        return ("windows '%s' feed other windows or a join, for which the results that a shorter grace period makes overdue"
+                        + " would be late. Add the steps under other names, and declare dropStore(\"%1$s\") once their"
+                        + " windows have closed")
+                .formatted(Retirements.getBaseName(formerName));
+    }
+}

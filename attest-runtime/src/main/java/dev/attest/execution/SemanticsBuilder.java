@@ -1,0 +1,145 @@
+package dev.attest.execution;
+
+import dev.attest.api.Application;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioning;
+import dev.attest.api.StateLifecycle;
+import dev.attest.api.StoreDescription;
+import dev.attest.api.StoreSpec;
+import dev.attest.api.TimerSpec;
+import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
+import dev.attest.api.WindowedSetSpec;
+import dev.attest.program.Semantics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serdes;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the {@link Semantics} of an application. Its texts are stored, so every release must derive the same. */
+final class SemanticsBuilder {
+    private static final String KAFKA_PREFIX = Serde.class.getPackageName() + ".";
+
+    private final Application application;
+    private final String applicationId;
+
+    SemanticsBuilder(Application application, String applicationId) {
+        this.application = application;
+        this.applicationId = applicationId;
+    }
+
+    Semantics build() {
+        SortedMap<String, Semantics.Store> stores = new TreeMap<>();
+        List<Semantics.Table> tables = new ArrayList<>();
+        for (StoreSpec spec : StoreLayout.listSpecs(application)) {
+            StoreDescription description = describeStore(spec);
+            stores.put(StoreLayout.getName(spec), createStore(description, description.valueSerde()));
+            application.inputs().stream()
+                    .filter(input -> fillsStore(input, description))
+                    .flatMap(input -> streamTables(input, spec.name()))
+                    .forEach(tables::add);
+        }
+        tables.sort(Comparator.comparing(Semantics.Table::topic).thenComparing(Semantics.Table::store));
+        List<String> lossyMigrations = new ArrayList<>();
+        for (StateLifecycle.Migration migration : application.lifecycle().migrations()) {
+            StoreDescription current = describeStore(migration.current());
+            String formerName = StoreLayout.getName(migration.former());
+            StateLifecycle.Converter<?, ?, ?> converter = migration.converter();
+            stores.put(
+                    formerName,
+                    createStore(current, converter == null ? current.valueSerde() : converter.formerSerde()));
+            if (current.feedsWindows()
+                    && EntryConversion.getGraceMs(migration.current())
+                            < EntryConversion.getGraceMs(migration.former())) {
+                lossyMigrations.add(formerName);
+            }
+        }
+        return new Semantics(
+                application.hasOrderedStages(),
+                stores,
+                List.copyOf(tables),
+                lossyMigrations.stream().sorted().toList());
+    }
+
+    private StoreDescription describeStore(StoreSpec spec) {
+        return application.lifecycle().descriptions().stream()
+                .filter(description -> description.name().equals(spec.name()))
+                .findFirst()
+                .orElseGet(() -> describePlainStore(spec));
+    }
+
+    private static StoreDescription describePlainStore(StoreSpec spec) {
+        List<Serde<?>> serdes;
+        if (spec instanceof KeyValueSpec<?, ?> store) {
+            serdes = List.of(store.keySerde(), store.valueSerde());
+        } else if (spec instanceof WindowSpec<?, ?> windows) {
+            serdes = List.of(windows.keySerde(), windows.valueSerde());
+        } else if (spec instanceof WindowedSetSpec<?, ?> set) {
+            serdes = List.of(set.keySerde(), set.memberSerde());
+        } else {
+            serdes = List.of(((TimerSpec<?>) spec).keySerde(), Serdes.Void());
+        }
+        return new StoreDescription(spec.name(), "", serdes.get(0), serdes.get(1), "", null, false);
+    }
+
+    private Semantics.Store createStore(StoreDescription description, Serde<?> valueSerde) {
+        String serdes = getSerdeName(description.keySerde()) + ", " + getSerdeName(valueSerde);
+        return new Semantics.Store(
+                description.layout(),
+                description.operation().isEmpty() ? serdes : description.operation() + ": " + serdes,
+                application.lifecycle().acceptedFormats().stream()
+                        .filter(accepted -> accepted.storeName().equals(description.name()))
+                        .map(StateLifecycle.AcceptedFormat::format)
+                        .sorted()
+                        .toList());
+    }
+
+    /** The name of a lambda or of an anonymous class changes with unrelated code, and that of a proxy with each start. */
+    private static String getSerdeName(Serde<?> serde) {
+        return Stream.<Supplier<Object>>of(serde::serializer, serde::deserializer, () -> serde)
+                .map(part -> part.get().getClass())
+                .filter(type -> !type.isSynthetic() && !type.equals(Serdes.WrapperSerde.class))
+                .flatMap(type -> Stream.ofNullable(type.getCanonicalName()))
+                .filter(name -> !name.contains("$"))
+                .map(name -> name.startsWith(KAFKA_PREFIX) ? name.substring(KAFKA_PREFIX.length()) : name)
+                .findFirst()
+                .orElse("anonymous");
+    }
+
+    private boolean fillsStore(Application.InputBinding<?, ?> input, StoreDescription description) {
+        KeyValueSpec<?, ?> store = input.findMaterializedStore();
+        return (store != null && store.name().equals(description.name()))
+                || isSameTopic(description.tableInput(), input.topic());
+    }
+
+    /** A stage has the rows of a topic only if that is forwarded to it. */
+    private Stream<Semantics.Table> streamTables(Application.InputBinding<?, ?> input, String storeName) {
+        if (!application.isStage(input)) {
+            return Stream.of(createTable(input, storeName, Semantics.Distribution.SAME_PARTITION));
+        }
+        boolean isBroadcast = application.outputs().stream()
+                .anyMatch(output ->
+                        isSameTopic(output.topic(), input.topic()) && output.partitioning() == Partitioning.BROADCAST);
+        return application.inputs().stream()
+                .filter(source -> isSameTopic(source.findForwardingStage(), input.topic()))
+                .map(source -> createTable(
+                        source,
+                        storeName,
+                        isBroadcast ? Semantics.Distribution.BROADCAST : Semantics.Distribution.BY_KEY));
+    }
+
+    private Semantics.Table createTable(
+            Application.InputBinding<?, ?> source, String storeName, Semantics.Distribution distribution) {
+        return new Semantics.Table(source.topic().resolveName(applicationId), storeName, distribution);
+    }
+
+    private boolean isSameTopic(@Nullable Topic<?, ?> first, Topic<?, ?> second) {
+        return first != null && first.resolveName(applicationId).equals(second.resolveName(applicationId));
+    }
+}

@@ -1,0 +1,55 @@
+package dev.attest.program;
+
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the state of an application means, beyond the names of its parts ({@code journal/definition-semantics.md}).
+ *
+ * @param stores how the application reads each store, under the name in its definition, and each former store that it migrates
+ * @param lossyMigrations the former stores whose migration would close windows after the windows that they feed
+ */
+public record Semantics(
+        boolean hasOrderedStages, SortedMap<String, Store> stores, List<Table> tables, List<String> lossyMigrations) {
+    /**
+     * The meaning of one store's entries.
+     *
+     * @param layout see {@link dev.attest.api.StoreDescription}
+     * @param format the operation and the classes of the Serdes
+     * @param acceptedFormats the other formats that the application declares to be equivalent
+     */
+    public record Store(String layout, String format, List<String> acceptedFormats) {
+        /** Returns why a store {@code name} with this meaning cannot continue with the entries of {@code previous}, or null. */
+        public @Nullable String findConflict(String name, Store previous) {
+            if (!layout.equals(previous.layout)) {
+                return ("store '%s' holds %s, which this worker would read as %s. Give the step another name, and declare"
+                                + " dropStore(\"%1$s\")")
+                        .formatted(name, previous.describeLayout(), describeLayout());
+            }
+            if (format.equals(previous.format)
+                    || acceptedFormats.contains(previous.format)
+                    || previous.acceptedFormats.contains(format)) {
+                return null;
+            }
+            return ("store '%s' has the format \"%s\", but this worker's is \"%s\". If both write the same bytes, declare"
+                            + " acceptStoreFormat(\"%1$s\", \"%2$s\"). Otherwise convert the values with a migration, or"
+                            + " use a store with another name and declare dropStore(\"%1$s\")")
+                    .formatted(name, previous.format, format);
+        }
+
+        private String describeLayout() {
+            return layout.isEmpty() ? "plain values" : layout;
+        }
+    }
+
+    /** How the rows of a table's topic reach the tasks. */
+    public enum Distribution {
+        SAME_PARTITION,
+        BY_KEY,
+        BROADCAST
+    }
+
+    /** A store, under the name that the application gives it, that must have the latest row of each key of {@code topic}. */
+    public record Table(String topic, String store, Distribution distribution) {}
+}
