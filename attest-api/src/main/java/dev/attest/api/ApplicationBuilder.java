@@ -451,8 +451,8 @@ public final class ApplicationBuilder {
                         List.copyOf(droppedStores),
                         List.copyOf(droppedTopics),
                         List.copyOf(migrations),
-List.copyOf(descriptions),
-List.copyOf(acceptedFormats)));
+                        List.copyOf(descriptions),
+                        List.copyOf(acceptedFormats)));
         checkOrder(application);
         inputs.forEach(input -> checkPartitionCount(input, application));
         LifecycleChecks.checkApplication(application);

@@ -2,7 +2,6 @@ package dev.attest.dsl;
 
 import dev.attest.api.Resource;
 import dev.attest.api.StoreSpec;
-import dev.attest.api.Topic;
 import dev.attest.dsl.Graph.Caller;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,23 +1,21 @@
 package dev.attest.dsl;
 
-import java.util.stream.Collectors;
-import java.util.Collections;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.apache.kafka.common.serialization.Serde;
-import dev.attest.api.WindowSpec;
-import dev.attest.api.StoreDescription;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Resource;
+import dev.attest.api.StoreDescription;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,7 +26,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one {@link StreamsBuilder}, and their translation to the processor API. */

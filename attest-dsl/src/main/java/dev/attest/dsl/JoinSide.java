@@ -41,7 +41,14 @@ final class JoinSide<K, V> {
     private final TimerSpec<K> timerSpec;
 
     /** A record matches those up to {@code afterMs} later, and its window closes {@code graceMs} after that. */
-    JoinSide(Graph graph, String label, String name, Serde<K> keySerde, Serde<V> valueSerde, long afterMs, long graceMs) {
+    JoinSide(
+            Graph graph,
+            String label,
+            String name,
+            Serde<K> keySerde,
+            Serde<V> valueSerde,
+            long afterMs,
+            long graceMs) {
         delayMs = afterMs + graceMs + 1;
         entrySpec = graph.addStore(
                 label, () -> KeyValueSpec.of(name, TimedKey.createSerde(keySerde), createEntrySerde(valueSerde)));

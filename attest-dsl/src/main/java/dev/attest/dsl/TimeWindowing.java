@@ -22,16 +22,29 @@ record TimeWindowing(TimeWindows windows) implements Windowing {
         String name = aggregation.name();
         String label = aggregation.label();
         var combiner = new WindowAggregation<>(
-                unstaged, aggregation.operation(), name + "-combiner", label, aggregation.update(), merger, aggregation.serde());
+                unstaged,
+                aggregation.operation(),
+                name + "-combiner",
+                label,
+                aggregation.update(),
+                merger,
+                aggregation.serde());
         // A handler's record precedes the receiver's handlers of the same time, so the grace period need not grow.
-        KStream<K, A> partials = addWindows(combiner, graceMs, "the windows of a combiner").toStream().addStage(label, name + "-partials");
+        KStream<K, A> partials = addWindows(combiner, graceMs, "the windows of a combiner")
+                .toStream()
+                .addStage(label, name + "-partials");
         Update<K, A, A> merge =
                 (key, partial, previous) -> previous == null ? partial : merger.apply(previous, partial);
-        return addWindows(new WindowAggregation<>(partials, aggregation.operation(), name, label, merge, merger, aggregation.serde()), graceMs, "windows that merge the results of a combiner");
+        return addWindows(
+                new WindowAggregation<>(
+                        partials, aggregation.operation(), name, label, merge, merger, aggregation.serde()),
+                graceMs,
+                "windows that merge the results of a combiner");
     }
 
     @SuppressWarnings("NullAway") // The store passes the initial value, null, only to the updater.
-    private <K, V, A> WindowResults<K, A> addWindows(WindowAggregation<K, V, A> aggregation, long graceMs, String layout) {
+    private <K, V, A> WindowResults<K, A> addWindows(
+            WindowAggregation<K, V, A> aggregation, long graceMs, String layout) {
         WindowSpec<K, A> store = aggregation
                 .getGraph()
                 .addStore(

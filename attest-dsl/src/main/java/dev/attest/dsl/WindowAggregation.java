@@ -1,8 +1,8 @@
 package dev.attest.dsl;
 
-import dev.attest.api.StoreSpec;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.Resource;
+import dev.attest.api.StoreSpec;
 import dev.attest.api.TaskContext;
 import java.time.Duration;
 import java.util.Objects;
@@ -32,7 +32,8 @@ record WindowAggregation<K, V, A>(
 
     /** Returns this aggregation behind a stage, if its input needs one. */
     WindowAggregation<K, V, A> requirePartitioned() {
-        return new WindowAggregation<>(input.requirePartitioned(label, name), operation, name, label, update, merger, serde);
+        return new WindowAggregation<>(
+                input.requirePartitioned(label, name), operation, name, label, update, merger, serde);
     }
 
     BinaryOperator<A> requireMerger() {

@@ -251,7 +251,7 @@ class KStreamTest {
                     driver.crashAndUpgrade(defineSessions(20).build());
                     driver.processInput();
                 })
-                .hasMessageContaining("visits-sessions-10");
+                .hasMessageContaining("store 'visits' holds sessions with a gap of 10 ms");
     }
 
     private static StreamsBuilder defineSessions(long gapMs) {

@@ -1,6 +1,5 @@
 package dev.attest.control;
 
-import dev.attest.program.Semantics;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.CandidateUpdate;
 import dev.attest.control.ControlRecord.Claim;
@@ -24,6 +23,7 @@ import dev.attest.program.AppliedSettings;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.program.Retirements;
+import dev.attest.program.Semantics;
 import dev.attest.store.CommitHash;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
@@ -556,8 +556,9 @@ public final class ControlCodec {
                 .withRetirements(
                         reader.readTagged(DEFINITION_RETIREMENTS, field -> RETIREMENTS_CODEC.decode(field.readBytes()))
                                 .orElse(Retirements.NONE))
-                .withSemantics(reader.readTagged(DEFINITION_SEMANTICS, field -> SEMANTICS_CODEC.decode(field.readBytes()))
-                        .orElse(null));
+                .withSemantics(
+                        reader.readTagged(DEFINITION_SEMANTICS, field -> SEMANTICS_CODEC.decode(field.readBytes()))
+                                .orElse(null));
     }
 
     private static SortedMap<String, StoreDefinition> readStores(WireReader reader) {

@@ -1,22 +1,22 @@
 package dev.attest.control;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.attest.store.FeatureLevel;
-import dev.attest.program.Semantics;
 import dev.attest.api.Partitioner;
 import dev.attest.log.Topics;
 import dev.attest.program.AppliedSettings;
 import dev.attest.program.Program;
 import dev.attest.program.Retirements;
+import dev.attest.program.Semantics;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an application's workers must agree on: each topic's role, the stores with their windows, the partitioner, the settings, the
@@ -53,7 +53,7 @@ public record Definition(
                 .withPartitioner(program.getPartitioner())
                 .withSettings(program.getSettings())
                 .withRetirements(program.getRetirements())
-.withSemantics(program.getSemantics());
+                .withSemantics(program.getSemantics());
     }
 
     /** Describes an application that does not check its partitioning, and has no settings. */
@@ -91,7 +91,7 @@ public record Definition(
 
     /** Returns whether the two are equal in all that both have recorded. */
     public boolean matches(Definition other) {
-        return semantics == null || other.semantics == null
+        return (semantics == null || other.semantics == null)
                 ? withSemantics(null).equals(other.withSemantics(null))
                 : equals(other);
     }
@@ -192,8 +192,8 @@ public record Definition(
 
     /** Returns the part of this definition that has the given names. */
     Definition retainParts(Set<String> topicNames, Set<String> storeNames) {
-        Definition part =
-                new Definition(new TreeMap<>(topics), new TreeMap<>(stores), partitioner, settings, retirements, semantics);
+        Definition part = new Definition(
+                new TreeMap<>(topics), new TreeMap<>(stores), partitioner, settings, retirements, semantics);
         part.topics.keySet().retainAll(topicNames);
         part.stores.keySet().retainAll(storeNames);
         return part;

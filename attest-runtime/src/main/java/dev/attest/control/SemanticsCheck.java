@@ -21,7 +21,7 @@ final class SemanticsCheck {
                         own.tables().stream().map(table -> findTableConflict(agreed, table)),
                         agreed.stores().values().stream().map(store -> findStoreConflict(agreed, next, store)),
                         own.lossyMigrations().stream()
-                                .filter(agreed.stores()::containsKey)
+                                .filter(name -> agreed.stores().containsKey(name))
                                 .map(SemanticsCheck::describeLossyMigration))
                 .flatMap(conflicts -> conflicts)
                 .filter(Objects::nonNull)

@@ -153,8 +153,10 @@ public final class UpgradeCoordinator {
                     && SemanticsCheck.findConflict(agreed, next) == null
                     && hasMajority(next, members)) {
                 // A recorded window gets pinned, which requires all workers.
-                Definition proposed = next.forLevel(control.getFeatureLevel()).withWindows(store ->
-                        agreed.stores().getOrDefault(store.name(), store).windowSeconds());
+                Definition proposed = next.forLevel(control.getFeatureLevel())
+                        .withWindows(store -> agreed.stores()
+                                .getOrDefault(store.name(), store)
+                                .windowSeconds());
                 LOGGER.warn("Most workers have a new definition, which {}", proposed.describeChange(agreed));
                 reconciler.append(new ControlRecord.Proposal(agreement.getEpoch() + 1, nonces.get(), proposed));
                 return true;

@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import dev.attest.program.Semantics;
 import dev.attest.api.Application;
 import dev.attest.api.CommittedState;
 import dev.attest.api.InputMode;
@@ -16,6 +15,7 @@ import dev.attest.program.Execution;
 import dev.attest.program.ExecutionContext;
 import dev.attest.program.Program;
 import dev.attest.program.Retirements;
+import dev.attest.program.Semantics;
 import dev.attest.program.StageOffsets;
 import dev.attest.program.TaskAnswer;
 import dev.attest.store.CommitPoint;
@@ -23,6 +23,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -161,6 +162,12 @@ public final class ApplicationProgram implements Program {
     @Override
     public boolean hasOrderedStages() {
         return application.hasOrderedStages();
+    }
+
+    @Override
+    public long getMaxDelayMs() {
+        Duration maxDelay = application.eventTime().maxDelay();
+        return maxDelay == null ? 0 : maxDelay.toMillis();
     }
 
     @Override

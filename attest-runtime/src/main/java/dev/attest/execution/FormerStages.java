@@ -1,6 +1,9 @@
 package dev.attest.execution;
 
+import dev.attest.api.InputMode;
 import dev.attest.program.EventTimeState;
+import dev.attest.program.LogicalTime;
+import dev.attest.program.OrderKey;
 import dev.attest.runtime.Stall;
 import dev.attest.store.FeatureLevel;
 import java.util.Comparator;
@@ -18,6 +21,10 @@ final class FormerStages {
     private final StageReader reader;
     private final Level3Buffer formerBuffer;
     private final MergeGroup waits = new MergeGroup(List.of(), List.of());
+
+    /** The inputs and stores of this version that follow the task's one stream time. */
+    private final List<String> timedNodes;
+
     private boolean isComplete;
 
     FormerStages(TaskParts parts) {
@@ -30,6 +37,21 @@ final class FormerStages {
                         .toList(),
                 parts.context().clock());
         formerBuffer = new Level3Buffer(parts, reader.listInputs(), /* versions= */ null);
+        TaskTime time = parts.scope().getTime();
+        timedNodes = Stream.concat(
+                        parts.inputs().stream()
+                                .filter(input -> input.getMode() != InputMode.UNTIMED)
+                                .map(input -> EventTimeState.nameTopic(input.getTopic())),
+                        StoreLayout.listNames(parts.application()).stream()
+                                .filter(name -> !time.getStoreTime(name).isOwn())
+                                .map(EventTimeState::nameStore))
+                .toList();
+        // The committed stream time is the highest of any operator, also of one that this version lacks.
+        long retainedTimeMs = timedNodes.stream()
+                .mapToLong(node ->
+                        committed.lastKeys().getOrDefault(node, OrderKey.MIN).getStreamTimeMs())
+                .reduce(0, Math::max);
+        time.setStreamTimeMs(Math.min(time.getStreamTimeMs(), retainedTimeMs));
     }
 
     boolean isComplete() {
@@ -107,7 +129,11 @@ final class FormerStages {
         if (isComplete) {
             attributes.remove(EventTimeState.ATTRIBUTE_NAME);
         } else {
-            new EventTimeState(committed.lastKeys(), committed.sources(), stages, committed.highestTime())
+            Map<String, OrderKey> lastKeys = new HashMap<>(committed.lastKeys());
+            OrderKey key = new OrderKey(
+                    LogicalTime.fromTimestamp(parts.scope().getTime().getStreamTimeMs()), 0);
+            timedNodes.forEach(node -> lastKeys.merge(node, key, OrderKey::max));
+            new EventTimeState(lastKeys, committed.sources(), stages, committed.highestTime())
                     .saveAttribute(attributes);
         }
     }

@@ -51,6 +51,11 @@ final class Level3Times {
         return progress.attributes().containsKey(TIMES_ATTRIBUTE);
     }
 
+    /** Returns whether the version that has committed {@code progress} did not order its stages. */
+    static boolean isUnordered(InputProgress progress) {
+        return !hasDepths(progress) && !progress.attributes().containsKey(EventTimeState.ATTRIBUTE_NAME);
+    }
+
     static void removeAttributes(Map<String, String> attributes) {
         attributes
                 .keySet()
@@ -74,7 +79,10 @@ final class Level3Times {
         Map<String, EventTimeState.Stage> stages = new HashMap<>();
         for (int index = 0; index < inputs.size(); index++) {
             InputRunner<?, ?> input = Callers.sortInputs(inputs).get(index);
-            OrderKey key = createKey(getTimeMs(findDepth(input)), index);
+            // The rows of an added table are older than the task's time, and other tasks can be behind that.
+            boolean isAddedTable =
+                    input.getBinding().isTable() && !progress.positions().containsKey(input.getTopic());
+            OrderKey key = isAddedTable ? OrderKey.MIN : createKey(getTimeMs(findDepth(input)), index);
             lastKeys.put(EventTimeState.nameTopic(input.getTopic()), key);
             KeyValueSpec<?, ?> table = input.getBinding().findMaterializedStore();
             if (input.getChecks().isRepartitionStage()

@@ -12,7 +12,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the records of one stage that have no logical time, because an earlier release or another producer wrote them. A record's
+ * Orders the records of one stage that have no logical time, because an earlier release, a version without ordered stages or another
+ * producer wrote them. A record's
  * <em>merge time</em> is the largest timestamp among it and the earlier ones of its sender, whose order is thus kept.
  */
 final class MergeTimes {
@@ -25,13 +26,20 @@ final class MergeTimes {
     /** {@code depth} is 1 for the records of a source, and 0 for those without a header. */
     private record Sender(int task, int depth) {}
 
+    private static final Sender UNORDERED = new Sender(0, 0);
+
+    /** Has an entry from the start of the first version that orders the stage until a record of that version is processed. */
+    private static final Sender TRANSITION = new Sender(0, -1);
+
     private final KeyValueBuffer store;
     private final long topicId;
     private final Application application;
+    private final boolean isManaged;
     private @Nullable Map<Sender, LogicalTime> times;
     private LogicalTime maxTime = LogicalTime.MIN;
 
-    MergeTimes(KeyValueBuffer store, String topic, Application application) {
+    MergeTimes(KeyValueBuffer store, String topic, boolean isManaged, Application application) {
+        this.isManaged = isManaged;
         this.store = store;
         this.application = application;
         topicId = BufferKeys.computeId(topic);
@@ -42,12 +50,34 @@ final class MergeTimes {
         return maxTime;
     }
 
-    /** Returns the key of the record at {@code index}, whose valid timestamp is {@code timestampMs}. */
-    StageKey assignKey(FetchedRecords records, int index, long timestampMs) {
+    /** Notes that the previous version of the application has written the stage without ordering it. */
+    void beginTransition() {
+        var unused = recordTime(TRANSITION, LogicalTime.MIN, 0);
+    }
+
+    /**
+     * Returns whether a record without a header can be from any task, so that its offset orders it with the records of all. Otherwise
+     * it is from another producer, whose timestamps must not delay the tasks' records.
+     */
+    private boolean mayBeFromTask() {
+        return isManaged || !application.hasOrderedStages() || loadTimes().containsKey(TRANSITION);
+    }
+
+    /**
+     * Returns the key of the record at {@code index}, whose valid timestamp is {@code timestampMs}.
+     *
+     * @param earlierRecords has all waiting records with lower offsets
+     */
+    StageKey assignKey(FetchedRecords records, int index, long timestampMs, StageBuffer earlierRecords) {
         LogicalTime time = LogicalTime.fromTimestamp(timestampMs);
         ByteBuffer header = StageHeader.findValue(records, index);
         if (header == null || header.remaining() < HEADER_BYTES || header.get() != HEADER_VERSION) {
-            return recordTime(new Sender(0, 0), time, records.getOffset(index));
+            StageKey last = mayBeFromTask() ? earlierRecords.findMaxKey() : StageKey.MIN;
+            // The new key has task 0 and caller 0, and so loses a tie with any other.
+            LogicalTime minTime = last.task() == 0 && last.callerIndex() == 0
+                    ? last.time()
+                    : last.time().toNextRound();
+            return recordTime(UNORDERED, LogicalTime.max(time, minTime), records.getOffset(index));
         }
         int depth = header.get();
         long sourceId = header.getLong();
@@ -78,6 +108,15 @@ final class MergeTimes {
         return mergeTime != null && key.time().isBefore(mergeTime) && hadDepth0(key.callerIndex())
                 ? new StageKey(mergeTime, key.task(), 0, key.offset())
                 : key;
+    }
+
+    /** Returns the key that keeps a record after those that its task has sent without a header, or null if {@code key} does. */
+    @Nullable
+    StageKey findKeyAfterUnordered(StageKey key) {
+        LogicalTime mergeTime = loadTimes().isEmpty() ? null : loadTimes().get(UNORDERED);
+        return mergeTime != null && key.time().isBefore(mergeTime) && mayBeFromTask()
+                ? new StageKey(mergeTime, key.task(), 0, key.offset())
+                : null;
     }
 
     /** Beside an {@code UNTIMED} or {@code UNMERGED} source, a {@code MERGED} one had depth 1. */

@@ -39,11 +39,13 @@ final class OperatorGraph {
                     ? operator.uses.contains(store)
                     : !Collections.disjoint(operator.callers, tableInputs));
         }
-        Predicate<Operator> isMerged =
-                operator -> operator.listCallers(StageCaller.class).isEmpty()
-                        && operator.listCallers(SourceCaller.class).stream()
-                                .anyMatch(source ->
-                                        source.getRunner().getMode() == InputMode.MERGED && !callers.isTable(source));
+        Predicate<Operator> isMerged = operator -> operator.listCallers(StageCaller.class)
+                        .isEmpty()
+                && operator.listCallers(SourceCaller.class).stream()
+                        .anyMatch(source -> source.getRunner().getMode() == InputMode.MERGED
+                                && !callers.isTable(source)
+                                // An added table would start at their time, which its readers need not have reached.
+                                && !source.getRunner().getBinding().isForwardedTable());
         mergeOperators(isMerged);
         operators.stream().filter(isMerged).forEach(this::holdTablesBehind);
         for (Operator operator : operators) {

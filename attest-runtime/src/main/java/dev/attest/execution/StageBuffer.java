@@ -1,11 +1,13 @@
 package dev.attest.execution;
 
 import dev.attest.log.FetchedRecords;
+import dev.attest.program.LogicalTime;
 import dev.attest.program.StageKey;
 import dev.attest.store.KeyValueBuffer;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +17,16 @@ final class StageBuffer {
     private static final int NO_EPOCH = -1;
     private static final byte[] NO_VALUE = new byte[0];
 
+    /** Exceeds every valid time. */
+    private static final long MAX_SEARCH_STEP_MS = 1L << 48;
+
     private final TopicPartition partition;
     private final long topicId;
     private final DueQueue records;
     private final DueQueue offsets;
+
+    /** Null until {@link #findMaxKey} is called. */
+    private @Nullable StageKey maxKey;
 
     StageBuffer(KeyValueBuffer store, TopicPartition partition) {
         this.partition = partition;
@@ -31,6 +39,9 @@ final class StageBuffer {
     void addRecord(StageKey key, byte[] value) {
         records.put(encodeKey(key), value);
         offsets.put(encodeOffset(key), NO_VALUE);
+        if (maxKey != null && maxKey.isBefore(key)) {
+            maxKey = key;
+        }
     }
 
     void removeRecord(StageKey key) {
@@ -41,9 +52,33 @@ final class StageBuffer {
     @Nullable
     StageKey findFirstKey() {
         byte[] key = records.peekKey();
-        if (key == null) {
-            return null;
+        return key == null ? null : decodeKey(key);
+    }
+
+    /** Returns a key that no record exceeds in anything but its offset. The store has no reverse scan, so this is a binary search. */
+    StageKey findMaxKey() {
+        if (maxKey == null) {
+            StageKey last = StageKey.MIN;
+            for (long stepMs = MAX_SEARCH_STEP_MS; stepMs > 0; stepMs /= 2) {
+                LogicalTime time = new LogicalTime(last.time().ms() + stepMs, -1, 0);
+                last = Objects.requireNonNullElse(findCeilingKey(new StageKey(time, 0, 0, 0)), last);
+            }
+            for (StageKey next = last; next != null; ) {
+                last = next;
+                next = findCeilingKey(new StageKey(last.time(), last.task(), last.callerIndex() + 1, 0));
+            }
+            maxKey = last;
         }
+        return maxKey;
+    }
+
+    private @Nullable StageKey findCeilingKey(StageKey key) {
+        byte[] endKey = Scans.getPrefixEnd(BufferKeys.encodePrefix(topicId, BufferKeys.RECORD));
+        List<Map.Entry<byte[], byte[]>> entries = records.scan(encodeKey(key), endKey, 1, 0);
+        return entries.isEmpty() ? null : decodeKey(entries.get(0).getKey());
+    }
+
+    private static StageKey decodeKey(byte[] key) {
         ByteBuffer fields = BufferKeys.wrapFields(key);
         return new StageKey(BufferKeys.getTime(fields), fields.getInt(), fields.getInt(), fields.getLong());
     }

@@ -47,7 +47,15 @@ final class StageInput {
         topicId = Destination.describeTopic(context, fetched.getTopic()).id();
         buffer = new StageBuffer(context.state().getKeyValueStore(BufferKeys.STORE.name()), queue.getPartition());
         mergeTimes = new MergeTimes(
-                context.state().getKeyValueStore(BufferKeys.STORE.name()), fetched.getTopic(), application);
+                context.state().getKeyValueStore(BufferKeys.STORE.name()),
+                fetched.getTopic(),
+                fetched.getBinding().topic().isManaged(),
+                application);
+        if (Level3Times.isUnordered(context.progress())
+                && context.progress().positions().containsKey(fetched.getTopic())
+                && application.hasOrderedStages()) {
+            mergeTimes.beginTransition();
+        }
         isBufferAbandoned = !StageOffsets.hasUnprocessedRecords(context.progress(), fetched.getTopic());
         EventTimeState.Stage committed = state.stages().get(fetched.getTopic());
         // An operator can have rewound the position, or replaced the topic.
@@ -91,7 +99,12 @@ final class StageInput {
             }
             StageKey sentKey = StageHeader.findKey(queue.getRecords(), queue.getFirstIndex());
             StageKey key = sentKey == null ? null : mergeTimes.raiseKey(sentKey);
-            if (key != null && processedKey.isBefore(key)) {
+            StageKey laterKey =
+                    key == null || key.offset() < rereadEndOffset ? null : mergeTimes.findKeyAfterUnordered(key);
+            if (laterKey != null) {
+                // An earlier release would read it again with another key, so the committed position must pass it.
+                return memory.findOldest() != null ? spillOldest() : spillFetched(laterKey);
+            } else if (key != null && processedKey.isBefore(key)) {
                 if (memory.getRetainedBytes() > maxBytes) {
                     return maySpill ? spillOldest() : Math.min(count, 1);
                 }
@@ -107,7 +120,7 @@ final class StageInput {
 
     private StageKey assignMergeKey() {
         long timestampMs = Math.max(0, fetched.getChecks().getUndisputedMergeTimeMs());
-        return mergeTimes.assignKey(queue.getRecords(), queue.getFirstIndex(), timestampMs);
+        return mergeTimes.assignKey(queue.getRecords(), queue.getFirstIndex(), timestampMs, buffer);
     }
 
     MergeTimes getMergeTimes() {

@@ -47,6 +47,9 @@ public interface Program {
         return false;
     }
 
+    /** Returns the time for which ordered stages wait for an idle partition. */
+    long getMaxDelayMs();
+
     /** Returns whether no result may depend on when a record arrives. */
     default boolean requiresDeterminism() {
         return false;

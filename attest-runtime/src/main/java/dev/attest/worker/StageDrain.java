@@ -1,7 +1,6 @@
 package dev.attest.worker;
 
 import dev.attest.changelog.UnreadInputSearch;
-import dev.attest.control.Agreement;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Scheduling;
 import dev.attest.task.WorkerContext;
@@ -25,6 +24,7 @@ final class StageDrain {
     private final List<String> drainedTopics;
     private final OrderedStop orderedStop;
     private @Nullable UnreadInputSearch search;
+    private long startMs;
     private long deadlineMs = Long.MAX_VALUE;
     private long nextSearchMs;
     private boolean hasEnded;
@@ -48,7 +48,7 @@ final class StageDrain {
      */
     boolean poll(LongSupplier handoverProgressMs) {
         // The receiver has the stages too, and can take much longer than the sources may wait.
-        hasReceiver |= deadlineMs != Long.MAX_VALUE && handoverProgressMs.getAsLong() > deadlineMs - TIMEOUT_MS;
+        hasReceiver |= deadlineMs != Long.MAX_VALUE && handoverProgressMs.getAsLong() > startMs;
         if (!hasEnded && (!isNeeded() || scheduling.hasReached(deadlineMs) || pollDrained())) {
             hasEnded = true;
             closeSearch();
@@ -65,7 +65,6 @@ final class StageDrain {
                 && !hasReceiver
                 && context.monitor().isStarted()
                 && context.monitor().getFault() == null
-                && (!context.program().hasOrderedStages() || canRemoveTopic())
                 && IntStream.range(0, context.monitor().getChangelog().getPartitionCount())
                         .mapToObj(context.ownership().control()::getTask)
                         .flatMap(task -> task.claims().stream())
@@ -74,17 +73,17 @@ final class StageDrain {
                                 .equals(context.ownership().worker()));
     }
 
-    /** Only a rollback to an earlier definition can remove a topic. */
-    private boolean canRemoveTopic() {
-        Agreement agreement = context.ownership().control().getAgreement();
-        return agreement != null
-                && drainedTopics.stream()
-                        .anyMatch(topic -> agreement.isInputAddedAfter(topic, /* controlOffset= */ -1));
+    /** Records wait for the maximum delay, which can be long. Only a removal that other workers wait for is worth that. */
+    private long computeTimeoutMs() {
+        boolean isRemovalPending = context.ownership().control().getRoster().listDefinitions().stream()
+                .anyMatch(definition -> !drainedTopics.stream().allMatch(definition::isInput));
+        return TIMEOUT_MS + (isRemovalPending ? context.program().getMaxDelayMs() : 0);
     }
 
     private boolean pollDrained() {
         if (deadlineMs == Long.MAX_VALUE) {
-            deadlineMs = scheduling.getNowMs() + TIMEOUT_MS;
+            startMs = scheduling.getNowMs();
+            deadlineMs = startMs + computeTimeoutMs();
             postponeSearch();
         }
         if (context.program().hasOrderedStages()) {

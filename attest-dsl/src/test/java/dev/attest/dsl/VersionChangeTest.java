@@ -1,0 +1,281 @@
+package dev.attest.dsl;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputRecord;
+import dev.attest.api.Topic;
+import dev.attest.api.WindowSpec;
+import dev.attest.config.ConfigurationException;
+import dev.attest.testkit.TestDriver;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A new version of a job gives exact results, or is refused with a way on that works. */
+class VersionChangeTest {
+    private static final Serde<String> STRINGS = Serdes.String();
+    private static final Topic<String, String> INPUT = Topic.of("input", STRINGS, STRINGS);
+    private static final Topic<String, String> OTHER = Topic.of("other", STRINGS, STRINGS);
+    private static final Topic<String, String> ROWS = Topic.of("rows", STRINGS, STRINGS);
+    private static final Topic<String, String> OUTPUT = Topic.of("output", STRINGS, STRINGS);
+    private static final long START_MS = 1_200_000_000_000L;
+    private static final long HOUR_MS = 3_600_000;
+
+    private TestDriver driver;
+
+    private static ApplicationBuilder defineJob(Consumer<StreamsBuilder> steps) {
+        StreamsBuilder builder = new StreamsBuilder();
+        steps.accept(builder);
+        return builder.toApplicationBuilder();
+    }
+
+    private static ApplicationBuilder defineCounts(
+            Function<KStream<String, String>, WindowResults<String, Long>> step) {
+        return defineJob(job -> step.apply(job.stream(INPUT))
+                .toStream((key, window, count) -> key + "=" + count)
+                .to(OUTPUT));
+    }
+
+    private void start(ApplicationBuilder job) {
+        driver = new TestDriver(job.build(), 2);
+        driver.processInput();
+    }
+
+    private void deploy(ApplicationBuilder job) {
+        driver.processInput();
+        driver.crashAndUpgrade(job.build());
+        driver.processInput();
+    }
+
+    private void assertRefused(ApplicationBuilder job, String... parts) {
+        assertThatThrownBy(() -> deploy(job))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll(parts);
+    }
+
+    /** Follows a refusal, after which no worker runs. */
+    private void restart(ApplicationBuilder job) {
+        driver.crashAndUpgrade(job.build());
+    }
+
+    private List<String> readResults() {
+        return driver.readOutput(OUTPUT).stream().map(InputRecord::getValue).toList();
+    }
+
+    private void closeWindows(long timestampMs) {
+        IntStream.range(0, 2).forEach(task -> driver.sendToPartition(INPUT, task, "end", "end", timestampMs));
+    }
+
+    private static ApplicationBuilder defineSessions(String name, long gapSeconds) {
+        return defineCounts(
+                stream -> stream.windowedBy(SessionWindows.ofInactivityGapAndGrace(ofSeconds(gapSeconds), ZERO))
+                        .count(name));
+    }
+
+    @Test
+    void changedSessionGapIsRefusedDespiteTheDropOfItsTimers() {
+        start(defineSessions("visits", 60));
+        driver.send(INPUT, "a", "", START_MS);
+        String timers = "visits-sessions-60000-60001";
+        assertRefused(defineSessions("visits", 120).dropStore(timers), "gap of 60000 ms", "dropStore(\"visits\")");
+
+        restart(defineSessions("visits-2", 120).dropStore("visits").dropStore(timers));
+        driver.send(INPUT, "a", "", START_MS + HOUR_MS);
+        closeWindows(START_MS + 2 * HOUR_MS);
+        assertThat(readResults()).containsExactly("a=1");
+    }
+
+    private static ApplicationBuilder defineRunningCount() {
+        return defineJob(job -> job.stream(INPUT)
+                .count("visits")
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT));
+    }
+
+    @Test
+    void runningCountCannotBecomeSessionsOrSlidingWindows() {
+        start(defineRunningCount());
+        assertRefused(defineSessions("visits", 60), "holds plain values");
+        restart(defineRunningCount());
+        assertRefused(
+                defineCounts(stream -> stream.windowedBy(SlidingWindows.ofTimeDifferenceAndGrace(ofSeconds(5), ZERO))
+                        .count("visits")),
+                "would read as sliding windows");
+    }
+
+    @Test
+    void otherOperationContinuesWithTheValuesOnlyIfItAcceptsThem() {
+        Consumer<StreamsBuilder> sum = job -> job.stream(INPUT)
+                .aggregate("visits", () -> 0L, (key, value, total) -> total + 10, Serdes.Long())
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
+        String format = "count: StringSerializer, LongSerializer";
+        start(defineRunningCount());
+        driver.send(INPUT, "a", "", START_MS);
+        assertRefused(defineJob(sum), "acceptStoreFormat(\"visits\", \"" + format + "\")");
+
+        restart(defineJob(sum).acceptStoreFormat("visits", format));
+        driver.send(INPUT, "a", "", START_MS);
+        assertThat(readResults()).containsExactly("1", "11");
+    }
+
+    private static ApplicationBuilder defineJoin(long windowSeconds, long graceSeconds) {
+        return defineJob(job -> job.stream(INPUT)
+                .join(
+                        "pairs",
+                        job.stream(OTHER),
+                        String::concat,
+                        JoinWindows.ofTimeDifferenceAndGrace(ofSeconds(windowSeconds), ofSeconds(graceSeconds)))
+                .to(OUTPUT));
+    }
+
+    @Test
+    void joinDurationsWithTheSameSumAreRefused() {
+        start(defineJoin(5, 30));
+        assertRefused(defineJoin(30, 5), "match for 5000 ms");
+    }
+
+    /** The running count keeps the stage, so that a merger only adds a store and a stage. */
+    private static ApplicationBuilder defineTwoCounts(String name, boolean hasMerger) {
+        return defineJob(job -> {
+            KStream<String, String> keyed = job.stream(INPUT).keyBy("by-value", value -> value, STRINGS);
+            var unused = keyed.count("totals");
+            var windows = keyed.windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO));
+            Aggregator<String, String, Long> counter = (key, value, count) -> count + 1;
+            (hasMerger
+                            ? windows.aggregate(name, () -> 0L, counter, Long::sum, Serdes.Long())
+                            : windows.aggregate(name, () -> 0L, counter, Serdes.Long()))
+                    .toStream((key, window, count) -> key + "=" + count)
+                    .to(OUTPUT);
+        });
+    }
+
+    @Test
+    void windowsCannotStartToCombine() {
+        start(defineTwoCounts("counts", false));
+        assertRefused(defineTwoCounts("counts", true), "results of a combiner", "dropStore(\"counts\")");
+
+        restart(defineTwoCounts("counts-2", true).dropStore("counts"));
+        IntStream.range(0, 2).forEach(task -> driver.sendToPartition(INPUT, task, "key", "a", START_MS));
+        closeWindows(START_MS + HOUR_MS);
+        assertThat(readResults()).containsExactly("a=2");
+    }
+
+    @Test
+    void windowsCannotStopCombiningDespiteTheDropOfTheCombiner() {
+        start(defineTwoCounts("counts", true));
+        assertRefused(
+                defineTwoCounts("counts", false)
+                        .dropStore("counts-combiner")
+                        .dropTopic(Topic.managed("counts-partials", STRINGS, STRINGS)),
+                "results of a combiner");
+    }
+
+    private static ApplicationBuilder defineCombinedCounts(Duration grace) {
+        return defineCounts(stream -> stream.keyBy("by-value", value -> value, STRINGS)
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), grace))
+                .count("counts"));
+    }
+
+    private static ApplicationBuilder migrateGrace(Duration former, Duration current) {
+        ApplicationBuilder builder = defineCombinedCounts(current);
+        Stream.of("counts", "counts-combiner")
+                .forEach(name -> builder.migrateWindows(
+                        WindowSpec.tumbling(name, STRINGS, Serdes.Long(), ofMinutes(1), former),
+                        WindowSpec.tumbling(name, STRINGS, Serdes.Long(), ofMinutes(1), current)));
+        return builder;
+    }
+
+    @Test
+    void gracePeriodOfACombinerCanOnlyGrow() {
+        start(defineCombinedCounts(ofHours(1)));
+        IntStream.range(0, 2).forEach(task -> driver.sendToPartition(INPUT, task, "key", "a", START_MS));
+        closeWindows(START_MS + HOUR_MS / 2);
+        assertRefused(migrateGrace(ofHours(1), ofSeconds(10)), "windows 'counts-combiner' feed other windows");
+
+        restart(migrateGrace(ofHours(1), ofHours(2)));
+        closeWindows(START_MS + 4 * HOUR_MS);
+        assertThat(readResults()).containsExactlyInAnyOrder("a=2", "end=2");
+    }
+
+    private static ApplicationBuilder defineLookup(String reading) {
+        return defineJob(job -> {
+            KStream<String, String> stream = job.stream(INPUT);
+            switch (reading) {
+                case "stream" -> job.stream(ROWS).foreach((key, value) -> {});
+                case "table" -> stream = stream.leftJoin("lookup", job.table(ROWS), (value, row) -> "row " + row);
+                case "globalTable" ->
+                    stream = stream.leftJoin(
+                            "lookup", job.globalTable(ROWS), (key, value) -> key, (value, row) -> "row " + row);
+                default -> {}
+            }
+            stream.to(OUTPUT);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stream", "table"})
+    void topicThatIsReadInAnotherWayMustBeDroppedFirst(String former) {
+        String current = former.equals("stream") ? "table" : "globalTable";
+        start(defineLookup(former));
+        driver.send(ROWS, "a", "1", START_MS);
+        assertRefused(defineLookup(current), "table 'rows' would lack the earlier rows");
+
+        restart(defineLookup("none").dropTopic(ROWS).dropStore("rows"));
+        deploy(defineLookup(current));
+        driver.send(INPUT, "a", "", START_MS + 1);
+        assertThat(readResults()).containsExactly("row 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedGlobalTableHasItsRowsInATaskThatIsBehind(boolean isOrderedBefore) {
+        Function<Boolean, ApplicationBuilder> versions = hasTable -> defineJob(job -> {
+            KStream<String, String> stream = job.stream(INPUT);
+            if (isOrderedBefore) {
+                job.stream(OTHER)
+                        .repartition("stage")
+                        .deduplicate("seen", value -> value, STRINGS, ofHours(1))
+                        .to(OUTPUT);
+            }
+            (hasTable
+                            ? stream.leftJoin(
+                                    "lookup",
+                                    job.globalTable(ROWS),
+                                    (key, value) -> value,
+                                    (value, row) -> "row " + row)
+                            : stream)
+                    .to(OUTPUT);
+        });
+        // An idle partition then stays behind the other one.
+        start(isOrderedBefore ? versions.apply(false).setMaxDelay(ofHours(2)) : versions.apply(false));
+        driver.setWallClock(Instant.ofEpochMilli(START_MS + 2 * HOUR_MS));
+        for (Topic<String, String> topic : isOrderedBefore ? List.of(INPUT, OTHER) : List.of(INPUT)) {
+            driver.sendToPartition(topic, 0, "ahead", "ahead", START_MS + HOUR_MS);
+            driver.sendToPartition(topic, 1, "behind", "behind", START_MS);
+        }
+        var unused = readResults();
+
+        driver.crashAndUpgrade(versions.apply(true).build());
+        driver.sendToPartition(ROWS, 0, "EUR", "1.1", START_MS - HOUR_MS);
+        driver.sendToPartition(INPUT, 1, "behind", "EUR", START_MS + 1);
+        assertThat(readResults()).filteredOn(result -> result.startsWith("row")).containsExactly("row 1.1");
+    }
+}

@@ -1,0 +1,132 @@
+package dev.attest.testkit;
+
+import static dev.attest.testkit.Fixtures.INPUT;
+import static dev.attest.testkit.Fixtures.OUTPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.InputRecord;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Processors;
+import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.UpgradeStatus;
+import dev.attest.store.FeatureLevel;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+
+/** The workers agree on the Serdes of each store. */
+class StoreFormatTest {
+    private static final KeyValueSpec<String, Long> LONGS = KeyValueSpec.of("counts", Serdes.String(), Serdes.Long());
+    private static final KeyValueSpec<String, Double> DOUBLES =
+            KeyValueSpec.of("counts", Serdes.String(), Serdes.Double());
+    private static final String LONG_FORMAT = "StringSerializer, LongSerializer";
+
+    private final Deployment deployment = new Deployment(1, "input", "output");
+
+    private static ApplicationBuilder countLongs(KeyValueSpec<String, Long> spec) {
+        return Application.builder().addOutput(OUTPUT).addStore(spec).addInput(INPUT, task -> record -> {
+            var counts = task.getKeyValueStore(spec);
+            Long previous = counts.get("count");
+            counts.put("count", previous == null ? 1 : previous + 1);
+            task.getOutput(OUTPUT).emit("key", "" + counts.get("count"));
+        });
+    }
+
+    private static ApplicationBuilder readDoubles(KeyValueSpec<String, Double> spec) {
+        return Application.builder()
+                .addOutput(OUTPUT)
+                .addStore(spec)
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getOutput(OUTPUT)
+                                .emit("key", "" + task.getKeyValueStore(spec).get("count")));
+    }
+
+    private static List<String> deployAndSend(TestDriver driver, ApplicationBuilder version) {
+        driver.crashAndUpgrade(version.build());
+        driver.send(INPUT, "key", "", 0);
+        return driver.readOutput(OUTPUT).stream().map(InputRecord::getValue).toList();
+    }
+
+    private static void assertRefused(TestDriver driver, ApplicationBuilder version) {
+        driver.crashAndUpgrade(version.build());
+        assertThatThrownBy(driver::processInput)
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("acceptStoreFormat(\"counts\", \"" + LONG_FORMAT + "\")");
+    }
+
+    @Test
+    void otherSerdeNeedsAMigrationThatConvertsTheValues() {
+        TestDriver driver = new TestDriver(countLongs(LONGS).build());
+        assertThat(deployAndSend(driver, countLongs(LONGS))).containsExactly("1");
+        var current = DOUBLES.withVersion(2);
+        assertRefused(driver, readDoubles(DOUBLES));
+        assertRefused(driver, readDoubles(current).migrateStore(DOUBLES, current));
+        assertThat(deployAndSend(
+                        driver, readDoubles(current).migrateStore(LONGS, current, (key, count) -> (double) count)))
+                .containsExactly("1.0");
+    }
+
+    @Test
+    void acceptedFormatRunsAndCanBeRolledBack() {
+        Serde<Long> longs = Serdes.Long();
+        var renamed = KeyValueSpec.of(
+                "counts",
+                Serdes.String(),
+                Serdes.<Long>serdeFrom(
+                        (topic, count) -> longs.serializer().serialize(topic, count),
+                        (topic, bytes) -> longs.deserializer().deserialize(topic, bytes)));
+        TestDriver driver = new TestDriver(countLongs(LONGS).build());
+        assertThat(deployAndSend(driver, countLongs(LONGS))).containsExactly("1");
+        assertRefused(driver, countLongs(renamed));
+        assertThat(deployAndSend(driver, countLongs(renamed).acceptStoreFormat("counts", LONG_FORMAT)))
+                .containsExactly("2");
+        driver.crashAndRecover();
+        IntStream.range(0, 20).forEach(round -> driver.processInput());
+        assertThat(deployAndSend(driver, countLongs(LONGS))).containsExactly("3");
+    }
+
+    @Test
+    void formatsAreRecordedWhenTheLevelRises() {
+        var hold = deployment.operator.append(new ControlRecord.LevelHold());
+        assertThat(deployment.scheduler.runUntil(hold::isDone, 10_000)).isTrue();
+        deployment.deploy(countLongs(LONGS).build(), 0, 1);
+        assertThat(deployment.readControl().getAgreement().getDefinition().semantics())
+                .isNull();
+        assertThat(UpgradeStatus.create(deployment.readControl()).pendingChanges())
+                .noneMatch(change -> change.contains("definition"));
+        deployment.sendToAll("input", "", 0);
+
+        var unused = deployment.operator.appendTombstone(new ControlRecord.LevelHold());
+        deployment.settle();
+        assertThat(deployment.readControl().getFeatureLevel()).isEqualTo(FeatureLevel.LATEST);
+        assertThat(deployment.countRunningTasks(0) + deployment.countRunningTasks(1))
+                .isEqualTo(Deployment.TASK_COUNT);
+        assertThatThrownBy(() -> deployment.deploy(readDoubles(DOUBLES).build(), 0))
+                .hasMessageContaining(LONG_FORMAT);
+    }
+
+    @Test
+    void versionsThatAddOneStoreWithDifferentSerdesNeverShareIt() {
+        deployment.deploy(
+                Application.builder()
+                        .addOutput(OUTPUT)
+                        .addInput(INPUT, Processors.forward(OUTPUT))
+                        .build(),
+                0,
+                1,
+                2);
+        deployment.deploy(readDoubles(DOUBLES).build(), 2);
+        deployment.deploy(countLongs(LONGS).build(), 0, 1);
+        deployment.scheduler.runFor(60_000);
+        assertThat(deployment.countRunningTasks(2)).isZero();
+        assertThat(deployment.countRunningTasks(0) + deployment.countRunningTasks(1))
+                .isEqualTo(Deployment.TASK_COUNT);
+    }
+}
