@@ -1,5 +1,6 @@
 package dev.attest.cli.state;
 
+import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.api.CommittedState;
 import dev.attest.api.Partitioner;
 import dev.attest.api.QueryResult;
@@ -111,7 +112,7 @@ public final class GetCommand implements Callable<Integer> {
     }
 
     private List<Integer> listPartitions(ChangelogSource source, @Nullable ControlSnapshot control) {
-        int partitionCount = source.getPartitionCount();
+        int partitionCount = getTaskCount(source, control);
         if (givenPartition != null && (givenPartition < 0 || givenPartition >= partitionCount)) {
             throw new IllegalArgumentException(
                     "--partition must be from 0 to " + (partitionCount - 1) + ", not " + givenPartition);
@@ -119,10 +120,22 @@ public final class GetCommand implements Callable<Integer> {
         if (givenPartition != null && !isSearch) {
             return List.of(givenPartition);
         }
-        Partitioner hash = isSearch || control == null ? null : findPartitioner(source, control.getView());
+        Partitioner hash = isSearch || control == null ? null : findPartitioner(partitionCount, control.getView());
         return hash == null
                 ? IntStream.range(0, partitionCount).boxed().toList()
                 : List.of(hash.selectPartition(merchant.getBytes(StandardCharsets.UTF_8), partitionCount));
+    }
+
+    /** The partitions that were added to a changelog belong to no task. */
+    private int getTaskCount(ChangelogSource source, @Nullable ControlSnapshot control) {
+        int pinnedCount = control == null
+                ? 0
+                : RunningWorkerCheck.getTaskCount(connection.createConfig().getApplicationId(), control.getView());
+        if (pinnedCount > source.getPartitionCount()) {
+            throw new IllegalStateException("the changelog has " + source.getPartitionCount()
+                    + " partitions, but the application has " + pinnedCount + " tasks. See docs/runbook.md");
+        }
+        return pinnedCount == 0 ? source.getPartitionCount() : pinnedCount;
     }
 
     private static @Nullable ControlSnapshot readControlTopic(ChangelogSource source, Topics topics) {
@@ -137,13 +150,13 @@ public final class GetCommand implements Callable<Integer> {
     }
 
     /** Returns a hash that agrees with every merchant of the application, or null if none is known to. */
-    private static @Nullable Partitioner findPartitioner(ChangelogSource source, ControlView control) {
+    private static @Nullable Partitioner findPartitioner(int taskCount, ControlView control) {
         Agreement agreement = control.getAgreement();
         if (agreement == null || agreement.getDefinition().partitioner() == Partitioner.ANY) {
             return null;
         }
         CandidateSet candidates = control.getCandidateSet(agreement.getCandidateEpoch());
-        return candidates.findUnseededPartition(0) < source.getPartitionCount()
+        return candidates.findUnseededPartition(0) < taskCount
                 ? null
                 : candidates.getHashes().stream().findFirst().orElse(null);
     }

@@ -1,5 +1,6 @@
 package dev.attest.faults.library;
 
+import dev.attest.api.Partitioner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -52,6 +53,22 @@ class ExportSourceIT {
                         .isZero();
             }
             assertThat(backup.readIds()).hasSize(2);
+        }
+    }
+
+    /** Partition 0 has every merchant of the one task, but murmur2 puts "m" elsewhere among 7. */
+    @Test
+    void getFindsTheTotalsOfAGrownChangelog() {
+        try (var application = startWithOnePayment("grown")) {
+            application.stopWorker();
+            ClusterAdmin.getResult(cluster.getAdmin()
+                    .createPartitions(Map.of("grown-changelog", NewPartitions.increaseTo(7)))
+                    .all());
+            ClusterAdmin.waitForLeaders(cluster.getAdmin(), "grown-changelog", 7);
+
+            assertThat(Partitioner.MURMUR2.selectPartition(new byte[] {'m'}, 7)).isNotZero();
+            assertThat(application.getJob().runCommand("get", "m").requireExitCode(0))
+                    .contains("\"total_minor\":1,");
         }
     }
 
