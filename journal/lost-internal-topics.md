@@ -34,4 +34,4 @@ With an empty disk, Kafka then looked as it does after `attest reset`, and all r
 
 **The first write.** Tasks did not wait for it, so an application could have results and no flag. Now a task without a commit waits for its worker's first write, and moves to another worker if that write does not succeed (`StateFlagRequestTest`). A task with a commit does not wait: without the flag its earlier results repeat anyway, and each restart would depend on one more coordinator. The first version counted the wait as progress, so that the task never moved.
 
-**Open.** Workers that create the flag's ID concurrently each initialize it as cleared. If the last of them ends before it sets the flag, the flag stays cleared until the next start of a worker or hourly renewal. The flag is absent below level 3, where an earlier release's `reset` is the same deletion as the loss, and after `transactional.id.expiration.ms` without a worker, when the coordinator has forgotten every ID in both histories. `LostTopicsTest` shows the repetition without the flag.
+**Open.** The flag is absent below level 3, where an earlier release's `reset` is the same deletion as the loss, and after `transactional.id.expiration.ms` without a worker, when the coordinator has forgotten every ID in both histories. `LostTopicsTest` shows the repetition without the flag.

@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 final class StateFlagWriter {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateFlagWriter.class);
     private static final long RENEWAL_INTERVAL_MS = TimeUnit.HOURS.toMillis(1);
+    private static final long FIRST_CHECK_DELAY_MS = 2_000;
     private static final long MIN_RETRY_INTERVAL_MS = 50;
     private static final long MAX_RETRY_INTERVAL_MS = 5_000;
 
@@ -23,6 +24,7 @@ final class StateFlagWriter {
     private @Nullable CompletableFuture<Void> write;
     private long nextWriteMs = Long.MIN_VALUE;
     private long retryIntervalMs = MIN_RETRY_INTERVAL_MS;
+    private long intervalMs;
     private volatile boolean hasSetFlag;
 
     StateFlagWriter(Log log, Scheduling scheduling) {
@@ -42,7 +44,7 @@ final class StateFlagWriter {
     boolean poll() {
         boolean wasPending = isPending();
         if (write == null && scheduling.getNowMs() >= nextWriteMs) {
-            write = scheduling.watch(log.setStateFlag());
+            write = scheduling.watch(isPending() || intervalMs == RENEWAL_INTERVAL_MS ? log.setStateFlag() : restoreFlag());
         }
         if (write != null && write.isDone()) {
             String failure = Scheduling.describeFailure(write);
@@ -50,14 +52,21 @@ final class StateFlagWriter {
                 LOGGER.warn("This worker did not set the state flag: {}", failure);
             } else {
                 hasSetFlag = true;
+                intervalMs = Math.min(RENEWAL_INTERVAL_MS, Math.max(FIRST_CHECK_DELAY_MS, 4 * intervalMs));
             }
             write = null;
-            nextWriteMs = scheduling.getNowMs() + (failure == null ? RENEWAL_INTERVAL_MS : retryIntervalMs);
+            nextWriteMs = scheduling.getNowMs() + (failure == null ? intervalMs : retryIntervalMs);
             retryIntervalMs = Math.min(MAX_RETRY_INTERVAL_MS, 2 * retryIntervalMs);
         }
         if (write == null && isPending()) {
             scheduling.scheduleStep(Math.max(0, nextWriteMs - scheduling.getNowMs()));
         }
         return wasPending && hasSetFlag;
+    }
+
+    /** A concurrent first start creates the flag as cleared, possibly after this worker's write, and can end before it sets it. */
+    private CompletableFuture<Void> restoreFlag() {
+        return log.isStateFlagCleared()
+                .thenCompose(isCleared -> isCleared ? log.setStateFlag() : CompletableFuture.completedFuture(null));
     }
 }

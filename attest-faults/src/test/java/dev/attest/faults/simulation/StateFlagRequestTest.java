@@ -53,6 +53,19 @@ class StateFlagRequestTest extends LoadedFleetTestBase {
     }
 
     @Test
+    void flagIsSetAgainAfterAConcurrentFirstStartHasClearedIt() {
+        connection.setRoutesDown(route -> false);
+        assertThat(scheduler.runUntil(environment.cluster()::isStateFlagSet, 60_000))
+                .isTrue();
+        var unused = environment.cluster().connect().clearStateFlag();
+        assertThat(scheduler.runUntil(() -> !environment.cluster().isStateFlagSet(), 60_000))
+                .isTrue();
+
+        assertThat(scheduler.runUntil(environment.cluster()::isStateFlagSet, 60_000))
+                .isTrue();
+    }
+
+    @Test
     void firstCommitWaitsForTheFlag() {
         var control = environment.cluster().getPartition(environment.getTopics().getControl());
         var output = environment.getPartition(environment.getTopics().outputs().get(0), 0);
