@@ -8,6 +8,6 @@
 
 **Fix.** A worker keeps the last majority's offset until its own wall clock is stepped. Test: `WorkerClockTest.fastOwnerKeepsTheMajorityClockAfterACorrectWorkerStops`.
 
-**Open.** An owner that has seen no majority, as with two workers, still uses its own clock (`MissingEvidenceTest`).
+An owner that has seen no majority, as with two workers, [uses the earliest clock](clock-without-majority.md).
 
 **Failed attempt.** A task attribute permitted small steps beyond the limit only if the first timestamp had been beyond it. That fixed the slow worker's case, but tasks stalled in 38 seeds of `SimulationTest`, so it was withdrawn. Those seeds were not analyzed.

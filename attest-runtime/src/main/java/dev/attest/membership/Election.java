@@ -46,6 +46,7 @@ public final class Election {
     private long readMs;
     private long ownOffsetAtMajorityMs;
     private OptionalLong majorityOffsetMs = OptionalLong.empty();
+    private OptionalLong earliestOffsetMs = OptionalLong.empty();
     private CompletableFuture<Long> pendingAppend = CompletableFuture.completedFuture(-1L);
     private long selectedMs = Long.MIN_VALUE / 2;
     private long selectedChangeCount = -1;
@@ -80,6 +81,9 @@ public final class Election {
                 readMs = nowMs - Math.max(0, Math.min(ageMs, timeoutMs));
                 // The records of the first read can have any age.
                 updateMajorityOffset(isFirstRead ? 0 : next.majorityEpochMs(), nowMs);
+                if (!isFirstRead && !isCoordinator()) {
+                    updateEarliestOffset(List.of(next.epochMs()), nowMs);
+                }
             }
         }
         if (wasCoordinator != isCoordinator()) {
@@ -89,6 +93,15 @@ public final class Election {
     }
 
     /** If {@code majorityEpochMs} is 0, the last offset stays valid until this worker's wall clock is stepped. */
+    /** The coordinator knows the clocks of all workers, and the others only the coordinator's. 0 is unknown. */
+    private void updateEarliestOffset(List<Long> workerTimesMs, long nowMs) {
+        long ownTimeMs = context.clock().getEpochMs();
+        earliestOffsetMs = workerTimesMs.stream()
+                .filter(timeMs -> timeMs != 0 && timeMs < ownTimeMs - MajorityClock.TOLERANCE_MS)
+                .mapToLong(timeMs -> timeMs - nowMs)
+                .min();
+    }
+
     private void updateMajorityOffset(long majorityEpochMs, long nowMs) {
         long ownOffsetMs = context.clock().getEpochMs() - context.clock().getMonotonicMs();
         if (majorityEpochMs != 0) {
@@ -142,9 +155,12 @@ public final class Election {
                         || context.control().getTask(partition).isStandby(context.worker()));
     }
 
-    /** Returns the wall clock of most workers minus this worker's monotonic clock, as of the last majority. */
+    /**
+     * Returns the wall clock of most workers minus this worker's monotonic clock, as of the last majority. Without one it takes
+     * the earliest clock: a slow one can delay a record, but a fast one can expire entries.
+     */
     public OptionalLong getMajorityOffsetMs() {
-        return majorityOffsetMs;
+        return majorityOffsetMs.isPresent() ? majorityOffsetMs : earliestOffsetMs;
     }
 
     public int getWorkerCount() {
@@ -178,6 +194,8 @@ public final class Election {
         List<Member> members = membership.listLiveMembers();
         boolean needsReports =
                 nowMs - requestSentMs >= intervalMs && members.stream().anyMatch(member -> member.getDetails() == null);
+        List<Long> workerTimesMs = members.stream().map(member -> member.estimateEpochMs(nowMs)).toList();
+        updateEarliestOffset(workerTimesMs, nowMs);
         LeaderHeartbeat next = new LeaderHeartbeat(
                 selectSuccession(members, nowMs),
                 members.size(),
@@ -190,9 +208,7 @@ public final class Election {
                 nowMs - membership.getLastOutageMs() < context.timing().allowanceMs()
                         ? List.of()
                         : listProbedTasks(members),
-                MajorityClock.findMajorityEpochMs(members.stream()
-                        .map(member -> member.estimateEpochMs(nowMs))
-                        .toList()),
+                MajorityClock.findMajorityEpochMs(workerTimesMs),
                 listComparedTasks(members));
         if (needsReports
                 || nowMs - sentMs >= intervalMs

@@ -3,7 +3,7 @@ package dev.attest.runtime;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** The wall clock on which most workers agree, or this worker's if there is none. Thread-safe. */
+/** The wall clock on which most workers agree, or else the earliest one that this worker knows. Thread-safe. */
 public final class MajorityClock {
     /** Clocks that differ by at most this agree. It is far above the latency of a heartbeat. */
     public static final long TOLERANCE_MS = 60_000;

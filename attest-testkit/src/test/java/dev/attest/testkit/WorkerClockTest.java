@@ -70,6 +70,26 @@ class WorkerClockTest {
         assertThat(processTimestamps()).containsExactly(0L);
     }
 
+    @Test
+    void fastOwnerUsesTheEarlierClockOfTheOnlyOtherWorker() {
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + ERROR_MS);
+        startWorkers(ERROR_MS, 0);
+        assertThat(processTimestamps(0, 240)).containsExactly(0L);
+
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs());
+        assertThat(processTimestamps()).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void clockOfASlowWorkerCountsOnlyWhileItRuns() {
+        startWorkers(0, -ERROR_MS);
+        assertThat(processTimestamps(-600, 0)).containsExactly(-600L);
+
+        workers.get(1).kill();
+        scheduler.runFor(MINUTE_MS);
+        assertThat(processTimestamps()).containsExactly(-600L, 0L);
+    }
+
     private DriverWorker startWorkers(long ownerOffsetMs, long... otherOffsetsMs) {
         ApplicationProgram program = new ApplicationProgram(
                 Application.builder()
