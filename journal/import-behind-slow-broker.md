@@ -8,6 +8,8 @@
 
 **Fix.** Records no longer expire. `UnconfirmedWrites` fails the command only if a partition confirms nothing for the timeout, and the full buffer slows the readers down. The lookups and waits get the same timeout, at least two minutes. `attest load --import` has no resume point, so it waits 15 minutes.
 
+The first version only lengthened the lookups' total timeout. With 4 s for every response it no longer failed, but sent nothing for 255 s: the workers' request timeout of 2 s never let a new connection finish its first request. An import now uses Kafka's 30 s.
+
 A limit on each partition's unconfirmed batches was the suggested fix. It is not needed: the rows of all partitions are mixed, so the slowest sets the rate either way.
 
 **Test.** `ImportSessionTest.writesTimeOutOnlyWhileTheirPartitionConfirmsNone`. The clients' settings were checked only on real brokers, because that takes over two minutes.

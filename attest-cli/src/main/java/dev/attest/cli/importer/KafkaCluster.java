@@ -50,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Cluster} of a command, on Kafka's own clients. */
 public class KafkaCluster implements Cluster, AutoCloseable {
+    private static final int REQUEST_TIMEOUT_MS = 30_000;
+
     private final ConnectionOptions connection;
     private final AttestConfig config;
     private final Admin admin;
@@ -71,6 +73,8 @@ public class KafkaCluster implements Cluster, AutoCloseable {
     /** Returns a cluster on which no request fails for a slow broker before the import's {@code timeout}. */
     static KafkaCluster connectForImport(ConnectionOptions connection, Duration timeout) {
         Duration kafkaTimeout = ImportSession.computeKafkaTimeout(timeout);
+        // A worker's short timeout also limits the first request of a connection, so it never reaches a broker that is slower.
+        connection.setDefaultSetting("request.timeout.ms", REQUEST_TIMEOUT_MS);
         int timeoutMs = (int) Math.min(Integer.MAX_VALUE, kafkaTimeout.toMillis());
         int requestTimeoutMs =
                 (Integer) connection.getClientProperties(KafkaScope.ADMIN).getOrDefault("request.timeout.ms", 0);
