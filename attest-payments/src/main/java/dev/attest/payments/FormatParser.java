@@ -17,6 +17,7 @@ final class FormatParser {
     private static final int PREFIX_LENGTH = 5;
 
     private final Set<InputFormat> formats = EnumSet.noneOf(InputFormat.class);
+    private boolean hasBinaryAmount;
 
     private FormatParser() {}
 
@@ -44,7 +45,7 @@ final class FormatParser {
     }
 
     private ParsedValue parseLayer(CharBuffer text) {
-        ParsedValue plain = PaymentParser.parseText(text, null);
+        ParsedValue plain = PaymentParser.parsePlainText(text);
         return plain instanceof ParsedValue.Invalid invalid ? parseInvalidLayer(text, invalid) : plain;
     }
 
@@ -55,7 +56,7 @@ final class FormatParser {
         } catch (IOException e) {
             return plain;
         }
-        return content == null ? PaymentParser.parseText(text, formats) : parseLayer(content);
+        return content == null ? PaymentParser.parseText(text, formats, hasBinaryAmount) : parseLayer(content);
     }
 
     private @Nullable CharBuffer unwrapLayer(CharBuffer text, JsonParser parser) throws IOException {
@@ -73,12 +74,14 @@ final class FormatParser {
         return content;
     }
 
-    private static @Nullable CharBuffer findPayload(CharBuffer text, JsonParser parser) throws IOException {
+    private @Nullable CharBuffer findPayload(CharBuffer text, JsonParser parser) throws IOException {
         CharBuffer payload = null;
         boolean hasSchema = false;
+        boolean isBinary = false;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
             int start = (int) parser.currentTokenLocation().getCharOffset();
+            isBinary |= name.equals("schema") && ConnectSchemas.hasBinaryAmount(parser);
             parser.skipChildren().finishToken();
             if (name.equals("schema") && !hasSchema) {
                 hasSchema = true;
@@ -88,6 +91,7 @@ final class FormatParser {
                 return null;
             }
         }
+        hasBinaryAmount = isBinary && payload != null;
         return hasSchema ? payload : null;
     }
 }

@@ -94,4 +94,12 @@ public final class Identifiers {
             return null;
         }
     }
+
+    /** Returns whether {@code key}, which is not empty, is a JSON object or string, or begins like a schema registry's prefix. */
+    static boolean isWrapped(byte[] key) {
+        byte last = key[key.length - 1];
+        return key[0] == 0
+                || (key.length > 1
+                        && ((key[0] == '{' && last == '}' && key[1] == '"') || (key[0] == '"' && last == '"')));
+    }
 }

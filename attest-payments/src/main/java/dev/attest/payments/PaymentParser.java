@@ -61,12 +61,16 @@ final class PaymentParser {
     /** Receives the formats that the fields need. If it is null, they must be plain. */
     private final @Nullable Set<InputFormat> formats;
 
+    /** Whether a schema declares a quoted amount as Base64. */
+    private final boolean hasBinaryAmount;
+
     private byte @Nullable [] id;
     private @Nullable Long amountMinor;
     private byte @Nullable [] currency;
 
-    private PaymentParser(@Nullable Set<InputFormat> formats) {
+    private PaymentParser(@Nullable Set<InputFormat> formats, boolean hasBinaryAmount) {
         this.formats = formats;
+        this.hasBinaryAmount = hasBinaryAmount;
     }
 
     static ParsedValue parseValue(byte[] array, int start, int end) {
@@ -87,7 +91,7 @@ final class PaymentParser {
         if (text == null) {
             return NOT_UTF_8;
         }
-        ParsedValue plain = parseText(text, null);
+        ParsedValue plain = parsePlainText(text);
         return plain instanceof ParsedValue.Invalid invalid ? FormatParser.parseUnprefixed(text, invalid) : plain;
     }
 
@@ -102,10 +106,14 @@ final class PaymentParser {
         return Json.FACTORY.createParser(text.array(), text.arrayOffset(), text.length());
     }
 
+    static ParsedValue parsePlainText(CharBuffer text) {
+        return parseText(text, null, /* hasBinaryAmount= */ false);
+    }
+
     /** Adds the formats of the fields to {@code formats}, or requires plain fields if that is null. */
-    static ParsedValue parseText(CharBuffer text, @Nullable Set<InputFormat> formats) {
+    static ParsedValue parseText(CharBuffer text, @Nullable Set<InputFormat> formats, boolean hasBinaryAmount) {
         try (JsonParser parser = createParser(text)) {
-            return new PaymentParser(formats).parseObject(parser);
+            return new PaymentParser(formats, hasBinaryAmount).parseObject(parser);
         } catch (StreamConstraintsException e) {
             return new ParsedValue.Invalid("value has more than " + MAX_NESTING_DEPTH + " levels of nesting");
         } catch (IOException e) {
@@ -183,7 +191,7 @@ final class PaymentParser {
             return null;
         }
         try {
-            if (parser.currentToken() == JsonToken.VALUE_STRING) {
+            if (parser.currentToken() == JsonToken.VALUE_STRING && !hasBinaryAmount) {
                 long amount = Long.parseLong(parser.getText());
                 // parseLong() also accepts a plus sign, leading zeros and the digits of other scripts.
                 return Long.toString(amount).equals(parser.getText())

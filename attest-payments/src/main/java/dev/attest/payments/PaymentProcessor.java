@@ -218,6 +218,9 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
         totals.put(payment.totalKey, encodedTotal.setRange(totalBytes, 0, after.position()));
         if (newMerchant != null) {
             partitionCheck.addKey(newMerchant);
+            if (Identifiers.isWrapped(newMerchant)) {
+                countResult(task.getCounter(ResultCounters.WRAPPED_KEY), offset);
+            }
         }
         countResult(acceptedCount, offset);
         return results.writer().writeAccepted(payment, sumMinor, paymentCount + 1, offset);

@@ -11,6 +11,9 @@ public final class ResultCounters {
     public static final CounterSpec REJECTED = describeStatus("rejected");
     public static final List<CounterSpec> STATUSES = List.of(ACCEPTED, DUPLICATE, REJECTED);
 
+    /** Counts the new totals whose key looks like the output of a serializer, and so may be a second form of a merchant. */
+    public static final CounterSpec WRAPPED_KEY = new CounterSpec("suspicious_keys", "cause", "wrapped");
+
     static final CounterSpec INVALID_KEY = describeCause("invalid-key");
     static final CounterSpec INVALID_VALUE = describeCause("invalid-value");
     static final CounterSpec MISROUTED = describeCause("misrouted");

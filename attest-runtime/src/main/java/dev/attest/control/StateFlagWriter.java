@@ -44,7 +44,8 @@ final class StateFlagWriter {
     boolean poll() {
         boolean wasPending = isPending();
         if (write == null && scheduling.getNowMs() >= nextWriteMs) {
-            write = scheduling.watch(isPending() || intervalMs == RENEWAL_INTERVAL_MS ? log.setStateFlag() : restoreFlag());
+            write = scheduling.watch(
+                    isPending() || intervalMs == RENEWAL_INTERVAL_MS ? log.setStateFlag() : restoreFlag());
         }
         if (write != null && write.isDone()) {
             String failure = Scheduling.describeFailure(write);

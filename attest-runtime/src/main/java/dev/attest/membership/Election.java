@@ -194,7 +194,8 @@ public final class Election {
         List<Member> members = membership.listLiveMembers();
         boolean needsReports =
                 nowMs - requestSentMs >= intervalMs && members.stream().anyMatch(member -> member.getDetails() == null);
-        List<Long> workerTimesMs = members.stream().map(member -> member.estimateEpochMs(nowMs)).toList();
+        List<Long> workerTimesMs =
+                members.stream().map(member -> member.estimateEpochMs(nowMs)).toList();
         updateEarliestOffset(workerTimesMs, nowMs);
         LeaderHeartbeat next = new LeaderHeartbeat(
                 selectSuccession(members, nowMs),

@@ -73,7 +73,8 @@ public class KafkaCluster implements Cluster, AutoCloseable {
     /** Returns a cluster on which no request fails for a slow broker before the import's {@code timeout}. */
     static KafkaCluster connectForImport(ConnectionOptions connection, Duration timeout) {
         Duration kafkaTimeout = ImportSession.computeKafkaTimeout(timeout);
-        // A worker's short timeout also limits the first request of a connection, so it never reaches a broker that is slower.
+        // A worker's short timeout also limits the first request of a connection, so it never reaches a broker that is
+        // slower.
         connection.setDefaultSetting("request.timeout.ms", REQUEST_TIMEOUT_MS);
         int timeoutMs = (int) Math.min(Integer.MAX_VALUE, kafkaTimeout.toMillis());
         int requestTimeoutMs =

@@ -1,6 +1,5 @@
 package dev.attest.cli.state;
 
-import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.api.CommittedState;
 import dev.attest.api.Partitioner;
 import dev.attest.api.QueryResult;
@@ -23,6 +22,7 @@ import dev.attest.log.kafka.KafkaLog;
 import dev.attest.payments.Payments;
 import dev.attest.payments.Total;
 import dev.attest.recovery.ChangelogSource;
+import dev.attest.recovery.RunningWorkerCheck;
 import dev.attest.recovery.TaskSnapshot;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.snapshot.SnapshotService;

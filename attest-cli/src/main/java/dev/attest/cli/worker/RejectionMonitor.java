@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Warns, at most once a minute, if most of a worker's recent results are rejections. Thread-safe. */
+/** Warns, at most once a minute, if most of a worker's recent results are rejections, or a new merchant's key looks wrapped. Thread-safe. */
 final class RejectionMonitor {
     private static final long MIN_RESULT_COUNT = 20;
     private static final long MIN_SAMPLE_DURATION_MS = 5_000;
@@ -17,6 +17,7 @@ final class RejectionMonitor {
     private final Consumer<String> warnings;
     private final Map<CounterSpec, Long> sample = new HashMap<>();
     private long sampleEndMs = Long.MIN_VALUE;
+    private long nextKeyWarningMs = Long.MIN_VALUE;
 
     RejectionMonitor(Clock clock, Consumer<String> warnings) {
         this.clock = clock;
@@ -26,6 +27,13 @@ final class RejectionMonitor {
     synchronized void addIncreases(Map<CounterSpec, Long> increases) {
         increases.forEach((counter, increase) -> sample.merge(counter, increase, Long::sum));
         long nowMs = clock.getMonotonicMs();
+        if (increases.getOrDefault(ResultCounters.WRAPPED_KEY, 0L) > 0 && nowMs >= nextKeyWarningMs) {
+            nextKeyWarningMs = nowMs + WARNING_INTERVAL_MS;
+            warnings.accept(
+                    "The key of a new total is a JSON object or string, or has a schema registry's prefix. Keys are"
+                            + " compared exactly, so each form of a merchant has its own totals and payment IDs. All producers must write"
+                            + " one form, such as plain UTF-8 (docs/payments.md)");
+        }
         if (nowMs < sampleEndMs) {
             return;
         }

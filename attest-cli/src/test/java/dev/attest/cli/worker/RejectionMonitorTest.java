@@ -26,6 +26,15 @@ class RejectionMonitorTest implements Clock {
         assertThat(warnings.get(1)).contains("540 of the last 600", "cause is connect, which --input-format");
     }
 
+    @Test
+    void warnsOnceAMinuteOfWrappedKeys() {
+        for (; nowMs < 100_000; nowMs += 1_000) {
+            monitor.addIncreases(Map.of(ResultCounters.WRAPPED_KEY, 1L));
+        }
+
+        assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("must write one form"));
+    }
+
     private void addResults(int secondCount, long acceptedCount, long rejectedCount) {
         for (int second = 0; second < secondCount; second++) {
             nowMs += 1_000;

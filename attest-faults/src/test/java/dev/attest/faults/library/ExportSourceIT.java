@@ -1,9 +1,9 @@
 package dev.attest.faults.library;
 
-import dev.attest.api.Partitioner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.api.Partitioner;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;

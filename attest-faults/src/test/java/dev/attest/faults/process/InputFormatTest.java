@@ -8,6 +8,7 @@ import dev.attest.api.InputRecord;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Topic;
 import dev.attest.check.PartitioningModel;
+import dev.attest.faults.KnownBug;
 import dev.attest.harness.check.PaymentModel;
 import dev.attest.harness.check.Result;
 import dev.attest.payments.InputFormat;
@@ -72,6 +73,31 @@ class InputFormatTest {
     void inexactAmountIsRejectedInEveryFormat(String amount) {
         assertThat(processValue(ALL, "#{\"payment_id\":\"p\",\"currency\":\"EUR\",\"amount_minor\":" + amount + "}"))
                 .contains("rejected", "amount_minor must be an integer");
+    }
+
+    /** Connect writes the decimal -2658824 as the Base64 text 1234. */
+    @ParameterizedTest
+    @CsvSource({"bytes,'\"1234\"',rejected", "bytes,1234,accepted", "string,'\"1234\"',accepted"})
+    void quotedAmountIsNoNumberIfItsSchemaDeclaresBytes(String type, String amount, String expectedStatus) {
+        String value = """
+                {"payload":{"payment_id":"p","amount_minor":%s,"currency":"EUR"},"schema":{"fields":[\
+                {"type":"bytes","field":"payment_id"},[],{"type":"%s","parameters":{"scale":"0"},"field":"amount_minor"}]}}\
+                """.formatted(amount, type);
+
+        assertThat(processValue(ALL, value)).contains(expectedStatus);
+    }
+
+    @Test
+    @KnownBug("retry under a quoted key")
+    void wrappedKeyIsTheSameMerchant() {
+        TestDriver driver = createDriver(InputFormats.parseList(ALL));
+        for (String key : List.of("m", "\"m\"")) {
+            driver.send(INPUT, key, "{\"payment_id\":\"p\",\"amount_minor\":1,\"currency\":\"EUR\"}", START_MS);
+        }
+
+        assertThat(driver.readOutput(OUTPUT).get(1).requireValue())
+                .as("retry under a quoted key")
+                .doesNotContain("accepted");
     }
 
     @Test
@@ -169,6 +195,8 @@ class InputFormatTest {
                     quoted + " 1",
                     "{\"schema\":{\"a\":[1]}, \"payload\" : " + value + " }",
                     "{\"payload\":" + value + ",\"schema\":\"s\"}",
+                    "{\"schema\":{\"fields\":[{\"field\":\"amountMinor\",\"type\":\"bytes\"}]},\"payload\":" + value
+                            + "}",
                     drawText(random, "{\"payload\":" + value + "}", "{\"schema\":1,\"payload\":12}"));
         }
         return drawText(random, "", "", "\0\0\0\0\7", "\0\0\0\1{", "\uFEFF", "\0\0\0\0\7\uFEFF") + value;

@@ -11,8 +11,10 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
 
     private static final int MAX_ID_BYTES = 256;
     private static final int MAX_VALUE_BYTES = 1 << 20;
+    private static final Set<String> AMOUNT_NAMES = Set.of("amount_minor", "amountMinor");
     private static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(64)
@@ -53,8 +56,13 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
             if (plain != null || formats.isEmpty()) {
                 return plain;
             }
+            String envelope = text;
             text = formats.contains("connect") ? unwrapEnvelope(text) : text;
+            boolean hasBinaryAmount = !text.equals(envelope) && declaresBinaryAmount(envelope);
             text = formats.contains("json-string") ? unwrapString(text) : text;
+            if (hasBinaryAmount && hasQuotedAmount(text)) {
+                return parseText(merchantId, text, Set.of());
+            }
             plain = parseText(merchantId, text, Set.of());
             return plain != null ? plain : parseText(merchantId, text, formats);
         } catch (IOException e) {
@@ -83,6 +91,32 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
             names.sort(null);
             return parser.nextToken() == null && names.equals(List.of("payload", "schema")) ? payload : text;
         }
+    }
+
+    private static boolean declaresBinaryAmount(String envelope) throws IOException {
+        Map<String, String> strings = listStrings(envelope);
+        return strings.keySet().stream()
+                .filter(path -> path.matches("/schema/fields/\\d+/field"))
+                .anyMatch(path -> AMOUNT_NAMES.contains(strings.get(path))
+                        && "bytes".equals(strings.get(path.replaceFirst("field$", "type"))));
+    }
+
+    private static boolean hasQuotedAmount(String text) throws IOException {
+        return listStrings(text).keySet().stream()
+                .anyMatch(path -> !path.isEmpty() && AMOUNT_NAMES.contains(path.substring(1)));
+    }
+
+    /** Returns the string values of {@code text} by their JSON pointers. */
+    private static Map<String, String> listStrings(String text) throws IOException {
+        Map<String, String> strings = new HashMap<>();
+        try (JsonParser parser = JSON.createParser(text)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token == JsonToken.VALUE_STRING) {
+                    strings.put(parser.getParsingContext().pathAsPointer().toString(), parser.getText());
+                }
+            }
+        }
+        return strings;
     }
 
     /** Returns {@code text} itself if it is no JSON string. */
