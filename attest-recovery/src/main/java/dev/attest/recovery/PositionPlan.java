@@ -547,7 +547,7 @@ final class PositionPlan {
 
     private boolean canReplay(TaskResults task) {
         long startOffset = getFirstReplayedOffset(task);
-        var records = task.inputs().readRecords(startOffset, getResultsEnd(task), Integer.MAX_VALUE);
+        var records = task.inputs().viewRecords(startOffset, getResultsEnd(task));
         return task.canReplay(records, task.countResultsFrom(startOffset), false);
     }
 

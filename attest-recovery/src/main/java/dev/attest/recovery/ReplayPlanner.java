@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import dev.attest.control.HaltCause;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
@@ -54,7 +56,7 @@ final class ReplayPlanner {
     }
 
     private static List<RecordSummary> readInputs(TaskResults task, long startOffset, OffsetRange range) {
-        return task.inputs().readRecords(startOffset, range.end(), Integer.MAX_VALUE);
+        return task.inputs().viewRecords(startOffset, range.end());
     }
 
     /**
@@ -81,7 +83,7 @@ final class ReplayPlanner {
             return progress;
         }
         PriorityOrder planned =
-                imports.planOrder(listReplayedResults(expectations), planTimeBounds(imports, expectations, policy));
+                imports.planOrder(streamReplayedResults(expectations), planTimeBounds(imports, expectations, policy));
         PriorityOrder order = new PriorityOrder(
                 planned.offsetBeforeReplay(),
                 planned.offsetBeforeResults(),
@@ -106,31 +108,30 @@ final class ReplayPlanner {
             return progress;
         }
         Deque<ReplayOrder.Run> runs = new ArrayDeque<>();
-        for (RecordSummary result : listReplayedResults(expectations)) {
+        streamReplayedResults(expectations).forEachOrdered(result -> {
             if (runs.isEmpty() || runs.getFirst().partition() != result.inputPartition()) {
                 runs.addFirst(new ReplayOrder.Run(result.inputPartition(), result.inputOffset() + 1));
             }
-        }
+        });
         return new ReplayOrder(List.copyOf(runs)).replaceField(progress);
     }
 
     /** Returns the retained results that {@code expectations}, which are of one task, cover, newest first. */
-    private static List<RecordSummary> listReplayedResults(Map<TaskResults, ReplayExpectation> expectations) {
+    private static Stream<RecordSummary> streamReplayedResults(Map<TaskResults, ReplayExpectation> expectations) {
         Map<Integer, Long> remainingCounts = new HashMap<>();
         expectations.forEach((task, expectation) -> remainingCounts.put(
                 task.input().partition(), expectation.expected().count()));
         remainingCounts.values().removeIf(count -> count == 0);
         SummaryReader.Tail tail = expectations.keySet().iterator().next().taskResults();
-        List<RecordSummary> results = new ArrayList<>();
-        for (int index = 0; !remainingCounts.isEmpty() && tail.findRecord(index) != null; index++) {
-            RecordSummary result = tail.getRecord(index);
-            if (remainingCounts.containsKey(result.inputPartition())) {
-                remainingCounts.computeIfPresent(
-                        result.inputPartition(), (partition, count) -> count == 1 ? null : count - 1);
-                results.add(result);
-            }
-        }
-        return results;
+        return IntStream.iterate(
+                        0, index -> !remainingCounts.isEmpty() && tail.findRecord(index) != null, index -> index + 1)
+                .mapToObj(tail::getRecord)
+                .filter(result -> {
+                    boolean isCovered = remainingCounts.containsKey(result.inputPartition());
+                    remainingCounts.computeIfPresent(
+                            result.inputPartition(), (partition, count) -> count == 1 ? null : count - 1);
+                    return isCovered;
+                });
     }
 
     /**
@@ -148,7 +149,7 @@ final class ReplayPlanner {
             long startOffset =
                     Math.max(expectation.startOffset(), FormerPositions.getOffset(imports.progress(), task.getName()));
             List<RecordSummary> records =
-                    task.inputs().readRecords(startOffset, expectation.endOffset(), Integer.MAX_VALUE);
+                    task.inputs().viewRecords(startOffset, expectation.endOffset());
             for (int index = 0; index < records.size(); index++) {
                 RecordSummary record = records.get(records.size() - 1 - index);
                 RecordSummary result =

@@ -1,5 +1,7 @@
 package dev.attest.recovery;
 
+import java.util.stream.IntStream;
+import java.util.AbstractList;
 import dev.attest.log.OffsetRange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the committed records that one partition retains, in either direction. */
 final class SummaryReader {
-    private static final long MIN_SPAN = 64;
-    private static final long MAX_SPAN = 65_536;
-
     private final DamagedLog log;
     private final TopicPartition partition;
     private final Function<ConsumerRecord<byte[], byte[]>, @Nullable RecordSummary> parser;
@@ -76,61 +75,57 @@ final class SummaryReader {
         return summaries;
     }
 
+    /** Returns all records from {@code startOffset} to before {@code endOffset}, as a list that need not fit the heap. */
+    List<RecordSummary> viewRecords(long startOffset, long endOffset) {
+        PagedRecords<RecordSummary> records = openPages(startOffset, endOffset);
+        int recordCount = records.countRecords();
+        return new AbstractList<>() {
+            @Override
+            public RecordSummary get(int index) {
+                return Objects.requireNonNull(records.findRecord(recordCount - 1 - Objects.checkIndex(index, recordCount)));
+            }
+
+            @Override
+            public int size() {
+                return recordCount;
+            }
+        };
+    }
+
     Tail openTail(long endOffset) {
-        return new Tail(Math.min(endOffset, range.end()));
+        return new Tail(openPages(0, endOffset));
+    }
+
+    private PagedRecords<RecordSummary> openPages(long startOffset, long endOffset) {
+        return new PagedRecords<>(
+                Math.max(startOffset, range.start()),
+                Math.min(endOffset, range.end()),
+                page -> readRecords(page.start(), page.end(), Integer.MAX_VALUE));
     }
 
     /** The records before an offset, newest first. They are fetched on demand. */
-    final class Tail {
-        private final List<RecordSummary> summaries = new ArrayList<>();
-        private long unreadEndOffset;
-        private long span = MIN_SPAN;
+    static final class Tail {
+        private final PagedRecords<RecordSummary> records;
 
-        private Tail(long endOffset) {
-            unreadEndOffset = endOffset;
+        private Tail(PagedRecords<RecordSummary> records) {
+            this.records = records;
         }
 
         /** Returns null if there are at most {@code index} records. */
         @Nullable
         RecordSummary findRecord(int index) {
-            while (index >= summaries.size() && unreadEndOffset > range.start()) {
-                List<RecordSummary> earlier = readRecords(unreadEndOffset - span, unreadEndOffset, Integer.MAX_VALUE);
-                Collections.reverse(earlier);
-                summaries.addAll(earlier);
-                unreadEndOffset -= span;
-                span = Math.min(MAX_SPAN, 4 * span);
-            }
-            return index < summaries.size() ? summaries.get(index) : null;
+            return records.findRecord(index);
         }
 
         RecordSummary getRecord(int index) {
             return Objects.requireNonNull(findRecord(index));
         }
 
-        /** Iterates from {@code startIndex} on, and holds only one fetched page. All earlier indexes must have been read. */
+        /** Iterates from {@code startIndex} on. */
         Iterator<RecordSummary> iterateRecords(int startIndex) {
-            return new Iterator<>() {
-                private final Tail earlier = new Tail(unreadEndOffset);
-                private Iterator<RecordSummary> page = List.copyOf(summaries.subList(startIndex, summaries.size()))
-                        .iterator();
-
-                @Override
-                public boolean hasNext() {
-                    if (!page.hasNext() && earlier.findRecord(0) != null) {
-                        page = List.copyOf(earlier.summaries).iterator();
-                        earlier.summaries.clear();
-                    }
-                    return page.hasNext();
-                }
-
-                @Override
-                public RecordSummary next() {
-                    if (!hasNext()) {
-                        throw new NoSuchElementException();
-                    }
-                    return page.next();
-                }
-            };
+            return IntStream.iterate(startIndex, index -> findRecord(index) != null, index -> index + 1)
+                    .mapToObj(this::getRecord)
+                    .iterator();
         }
     }
 }

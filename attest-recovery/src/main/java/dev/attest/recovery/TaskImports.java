@@ -1,5 +1,8 @@
 package dev.attest.recovery;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.attest.execution.HandoverState;
@@ -87,15 +90,18 @@ record TaskImports(DamagedLog log, ImportFormat format, TopicPartition partition
      * if it can explain a duplicate. So do rows that advance stream time, which can explain a recurring ID, unless they
      * could expire the ID of a replayed duplicate.
      */
-    PriorityOrder planOrder(List<RecordSummary> results, TimeBounds timeBounds) {
-        Map<Map.Entry<Integer, String>, RecordSummary> firstResults = new HashMap<>();
-        for (RecordSummary result : results) {
-            if (result.id() != null) {
-                firstResults.put(Map.entry(result.keyHash(), result.id()), result);
-            }
-        }
+    PriorityOrder planOrder(Stream<RecordSummary> results, TimeBounds timeBounds) {
         long endOffset = InputProbe.getOffsets(log, partition).end();
-        boolean advancesTimeFirst = !firstResults.isEmpty() && results.stream().noneMatch(RecordSummary::isDuplicate);
+        if (!hasUnreadRows()) {
+            return new PriorityOrder(0, endOffset, /* comparesValues= */ true, timeBounds);
+        }
+        Map<Map.Entry<Integer, String>, RecordSummary> firstResults = new HashMap<>();
+        AtomicBoolean hasDuplicate = new AtomicBoolean();
+        results.filter(result -> result.id() != null).forEachOrdered(result -> {
+            firstResults.put(Map.entry(result.keyHash(), Objects.requireNonNull(result.id())), result);
+            hasDuplicate.compareAndSet(false, result.isDuplicate());
+        });
+        boolean advancesTimeFirst = !firstResults.isEmpty() && !hasDuplicate.get();
         AtomicLong offsetBeforeReplay = new AtomicLong();
         AtomicLong firstAccepted = new AtomicLong(endOffset);
         var unused = hasUnreadRecord(record -> {
