@@ -59,6 +59,15 @@ public final class ControlAttributes {
                 Integer.parseInt(commit.progress().attributes().getOrDefault(LEVEL_ATTRIBUTE, "0")));
     }
 
+    /** Returns whether two commits state the same definitions, under whichever claims. */
+    public static boolean hasEqualDefinitions(CommitHeader first, CommitHeader second) {
+        return getEncodedDefinitions(first).equals(getEncodedDefinitions(second));
+    }
+
+    private static String getEncodedDefinitions(CommitHeader commit) {
+        return commit.progress().attributes().getOrDefault(DEFINITIONS_ATTRIBUTE, ";;").split(";", 3)[2];
+    }
+
     /** Returns whether an older release has carried the definitions into {@code commit} without updating them. */
     public static boolean hasStaleDefinitions(CommitHeader commit) {
         String value = commit.progress().attributes().get(DEFINITIONS_ATTRIBUTE);

@@ -1,5 +1,7 @@
 package dev.attest.protocol;
 
+import dev.attest.control.PublishedCommit;
+import java.util.HashMap;
 import dev.attest.audit.ConfirmedPositionCheck;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
@@ -237,7 +239,7 @@ public final class EvidenceVerification {
                 return Status.PENDING;
             }
             finding = check.findOutputEvidence();
-            finding = finding != null ? finding : check.findGroupEvidence(groupOffsets.getResult(), changelogId);
+            finding = finding != null ? finding : check.findGroupEvidence(omitMirroredOffsets(groupOffsets.getResult()), changelogId);
             if (finding == null) {
                 awaited = "the audit of its results";
                 // Only a finding prevents the repair of a tear, whose aborted records the audit would take for lost
@@ -270,6 +272,16 @@ public final class EvidenceVerification {
         }
         hasEnded = true;
         return Status.ENDED;
+    }
+
+    /** A task that waits for its input has lost nothing if a mirror has copied the group's offsets of another cluster's changelog. */
+    private Map<TopicPartition, PublishedOffset> omitMirroredOffsets(Map<TopicPartition, PublishedOffset> offsets) {
+        Map<TopicPartition, PublishedOffset> own = new HashMap<>(offsets);
+        own.values().removeIf(offset -> program.hasHeldInput()
+                && PublishedCommit.decodeMetadata(offset.metadata())
+                        .filter(commit -> !commit.changelogId().equals(changelogId))
+                        .isPresent());
+        return own;
     }
 
     private void pollOutputEnds(PassedBarrier barrier) {

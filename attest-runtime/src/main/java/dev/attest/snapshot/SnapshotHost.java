@@ -31,8 +31,12 @@ public interface SnapshotHost {
     /** Returns the offsets at which the {@link SnapshotManifest#tails} end, for the durable commit if this owner has made it. */
     Map<TopicPartition, Long> listTailEnds(CommitHeader commit);
 
-    /** Returns the sum of the positions in the managed inputs that are no stages. */
-    long sumImportOffsets(InputProgress progress);
+    /**
+     * Returns the sum of the positions in the managed inputs that are no stages.
+     *
+     * @param skipsBarriers whether a position ends before the barriers that the task has read last, which change nothing
+     */
+    long sumImportOffsets(InputProgress progress, boolean skipsBarriers);
 
     @Nullable
     SnapshotRequest findRequest();

@@ -1,5 +1,9 @@
 package dev.attest.snapshot;
 
+import dev.attest.execution.HandoverState;
+import dev.attest.execution.Lookback;
+import dev.attest.control.ControlAttributes;
+import dev.attest.store.CommitHeader;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitLookup;
 import dev.attest.changelog.LogDamageException;
@@ -105,8 +109,8 @@ public final class SnapshotWriter implements AutoCloseable {
     private boolean isDamaged;
     private int failureCount;
 
-    /** The {@link SnapshotHost#sumImportOffsets} of the latest snapshot, or -1 before this owner's first check. */
-    private long savedImportOffset = -1;
+    /** That of the latest snapshot, or null before this owner's first check. */
+    private @Nullable CommitHeader savedCommit;
 
     private long lastImportOffset;
     private long lastImportMs;
@@ -132,8 +136,8 @@ public final class SnapshotWriter implements AutoCloseable {
                 settings.isDirectoryShared() || !ObjectStores.isDirectory(uri));
         objects = service.openTask(uri, host.getApplicationId(), location.changelogId(), getPartition());
         job = service.createJob();
-        // The first commits after a takeover come first.
-        nextCheckMs = scheduling.getNowMs() + getCheckIntervalMs() / CHECKS_PER_INTERVAL;
+        // The first commits after a takeover come first. Only the check shows what the latest snapshot lacks.
+        nextCheckMs = scheduling.getNowMs() + Math.min(IMPORT_IDLE_MS, getCheckIntervalMs() / CHECKS_PER_INTERVAL);
     }
 
     /** Returns whether its snapshots can replace the changelog's records. */
@@ -201,7 +205,7 @@ public final class SnapshotWriter implements AutoCloseable {
         } else if (ReplayExpectation.isPending(progress) || SkippedInput.isPending(progress)) {
             // The results in the output are ahead of the position, so a failover could not align the snapshot.
             return;
-        } else if (isDamaged || isScheduled() || isRequested || hasUnsavedImport(progress)) {
+        } else if (isDamaged || isScheduled() || isRequested || hasUnsavedImport(progress) || hasUnsavedChange(last)) {
             request = isRequested ? latestRequest : null;
             if (wouldUncoverChangelog()) {
                 fail("the changelog can depend on the snapshots in "
@@ -220,14 +224,30 @@ public final class SnapshotWriter implements AutoCloseable {
 
     /** No mirror has the imports, so only a snapshot takes them to another region. */
     private boolean hasUnsavedImport(InputProgress progress) {
-        long offset = host.sumImportOffsets(progress);
+        long offset = host.sumImportOffsets(progress, /* skipsBarriers= */ true);
         if (offset != lastImportOffset) {
             lastImportOffset = offset;
             lastImportMs = scheduling.getNowMs();
         }
-        return savedImportOffset >= 0
-                && offset != savedImportOffset
-                && scheduling.getNowMs() - lastImportMs >= IMPORT_IDLE_MS;
+        if (savedCommit == null || scheduling.getNowMs() - lastImportMs < IMPORT_IDLE_MS) {
+            return false;
+        }
+        long savedOffset = host.sumImportOffsets(savedCommit.progress(), /* skipsBarriers= */ false);
+        return offset > savedOffset || host.sumImportOffsets(progress, /* skipsBarriers= */ false) < savedOffset;
+    }
+
+    /** A failover cannot use a snapshot from before the start of an input, and a restore cannot repeat a change of the job. */
+    private boolean hasUnsavedChange(@Nullable CommitPoint last) {
+        return last != null
+                && savedCommit != null
+                && ((isStarting(savedCommit.progress()) && !isStarting(last.header().progress()))
+                        || !ControlAttributes.hasEqualDefinitions(savedCommit, last.header()));
+    }
+
+    private static boolean isStarting(InputProgress progress) {
+        return Lookback.isPending(progress)
+                || HandoverState.listInputs(progress).stream()
+                        .anyMatch(name -> InputPhase.fromProgress(progress, name).kind() != InputPhase.Kind.LIVE);
     }
 
     private SnapshotCatalog getCatalog() {
@@ -281,7 +301,7 @@ public final class SnapshotWriter implements AutoCloseable {
                     Objects.requireNonNull(getCatalog().findLatest()).start().sequence(),
                     result.uploadedBytes());
             host.onUploaded(result.uploadedBytes());
-            savedImportOffset = -1;
+            savedCommit = null;
             isDamaged = false;
             startCheck();
         }
@@ -381,11 +401,7 @@ public final class SnapshotWriter implements AutoCloseable {
 
     private void finishCheck(SnapshotCheck check) {
         answerRequest("");
-        savedImportOffset = host.sumImportOffsets(
-                TaskInspector.summarizeManifest(check.latest().checkpoint())
-                        .commit()
-                        .header()
-                        .progress());
+        savedCommit = TaskInspector.summarizeManifest(check.latest().checkpoint()).commit().header();
         nextCheckMs = scheduling.getNowMs() + getCheckIntervalMs();
         host.permitTruncation(check.findTruncationOffset(host.getEpochMs() - host.getTruncationDelayMs()));
         awaitStep(Step.DELETE, check.deleteGarbage(job), deleted -> {

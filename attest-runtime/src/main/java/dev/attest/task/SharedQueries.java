@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.log.OffsetRange;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** The source of each task's {@link LogQueries}. The tasks of a worker share concurrent calls. Thread-safe. */
 public final class SharedQueries {
     private record TopicSizes(Map<String, Integer> counts, boolean mayLag) {}
+
+    /** The last consecutive barriers in each priority input. */
+    private final Map<TopicPartition, OffsetRange> lastBarriers = new ConcurrentHashMap<>();
 
     private final Log log;
     private final LogMonitor monitor;
@@ -173,7 +177,7 @@ public final class SharedQueries {
                         () -> barrierValue == null || isDryRun
                                 ? log.getHighWatermark(partition)
                                 : log.appendRecord(partition, 0, null, barrierValue)
-                                        .thenApply(AppendResult::offset));
+                                        .thenApply(result -> recordBarrier(partition, result.offset())));
             }
 
             @Override
@@ -228,5 +232,19 @@ public final class SharedQueries {
                     }
                     return true;
                 });
+    }
+
+    private long recordBarrier(TopicPartition partition, long offset) {
+        lastBarriers.merge(
+                partition,
+                new OffsetRange(offset, offset + 1),
+                (earlier, next) -> earlier.end() == offset ? new OffsetRange(earlier.start(), next.end()) : next);
+        return offset;
+    }
+
+    /** Returns the offset from which all records of {@code partition} before {@code endOffset} are this worker's last barriers. */
+    long findBarrierStart(TopicPartition partition, long endOffset) {
+        OffsetRange barriers = lastBarriers.get(partition);
+        return barriers != null && endOffset <= barriers.end() ? Math.min(endOffset, barriers.start()) : endOffset;
     }
 }

@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.store.InputPosition;
 import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.Truncator;
@@ -125,12 +126,17 @@ final class TaskSnapshots implements SnapshotHost, AutoCloseable {
     }
 
     @Override
-    public long sumImportOffsets(InputProgress progress) {
+    public long sumImportOffsets(InputProgress progress, boolean skipsBarriers) {
         Topics topics = context.program().getTopics();
         return topics.managed().stream()
                 .filter(topic -> !topics.outputs().contains(topic))
-                .map(topic -> progress.positions().get(topic))
-                .mapToLong(position -> position == null ? 0 : position.offset())
+                .mapToLong(topic -> {
+                    InputPosition position = progress.positions().get(topic);
+                    long offset = position == null ? 0 : position.offset();
+                    return skipsBarriers
+                            ? context.queries().findBarrierStart(new TopicPartition(topic, partition), offset)
+                            : offset;
+                })
                 .sum();
     }
 
