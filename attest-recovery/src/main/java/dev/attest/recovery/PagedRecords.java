@@ -101,8 +101,8 @@ final class PagedRecords<T> {
         if (records == null) {
             records = reader.apply(page.offsets);
             if (records.size() != page.recordCount) {
-                throw new RefusalException("the records at offsets " + page.offsets.start() + " to " + page.offsets.end()
-                        + " of a partition have changed during this command. Run it again");
+                throw new RefusalException("the records at offsets " + page.offsets.start() + " to "
+                        + page.offsets.end() + " of a partition have changed during this command. Run it again");
             }
             page.cached = references.apply(records);
         }

@@ -1,7 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import dev.attest.control.HaltCause;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayExpectation;
@@ -12,13 +10,14 @@ import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
 import dev.attest.store.InputProgress;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a task's {@link ReplayExpectation} from its committed results and its unread imports. */
@@ -148,8 +147,7 @@ final class ReplayPlanner {
             ReplayExpectation expectation = entry.getValue();
             long startOffset =
                     Math.max(expectation.startOffset(), FormerPositions.getOffset(imports.progress(), task.getName()));
-            List<RecordSummary> records =
-                    task.inputs().viewRecords(startOffset, expectation.endOffset());
+            List<RecordSummary> records = task.inputs().viewRecords(startOffset, expectation.endOffset());
             for (int index = 0; index < records.size(); index++) {
                 RecordSummary record = records.get(records.size() - 1 - index);
                 RecordSummary result =

@@ -1,15 +1,13 @@
 package dev.attest.recovery;
 
-import java.util.stream.IntStream;
-import java.util.AbstractList;
 import dev.attest.log.OffsetRange;
+import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +80,8 @@ final class SummaryReader {
         return new AbstractList<>() {
             @Override
             public RecordSummary get(int index) {
-                return Objects.requireNonNull(records.findRecord(recordCount - 1 - Objects.checkIndex(index, recordCount)));
+                return Objects.requireNonNull(
+                        records.findRecord(recordCount - 1 - Objects.checkIndex(index, recordCount)));
             }
 
             @Override

@@ -65,7 +65,10 @@ public final class ControlAttributes {
     }
 
     private static String getEncodedDefinitions(CommitHeader commit) {
-        return commit.progress().attributes().getOrDefault(DEFINITIONS_ATTRIBUTE, ";;").split(";", 3)[2];
+        return commit.progress()
+                .attributes()
+                .getOrDefault(DEFINITIONS_ATTRIBUTE, ";;")
+                .split(";", 3)[2];
     }
 
     /** Returns whether an older release has carried the definitions into {@code commit} without updating them. */

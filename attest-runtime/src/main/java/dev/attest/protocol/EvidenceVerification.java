@@ -1,7 +1,5 @@
 package dev.attest.protocol;
 
-import dev.attest.control.PublishedCommit;
-import java.util.HashMap;
 import dev.attest.audit.ConfirmedPositionCheck;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
@@ -18,6 +16,7 @@ import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.OutputOffsets;
+import dev.attest.control.PublishedCommit;
 import dev.attest.control.ResultFormat;
 import dev.attest.execution.OutputPartitionCounts;
 import dev.attest.log.PublishedOffset;
@@ -26,6 +25,7 @@ import dev.attest.program.Program;
 import dev.attest.runtime.Request;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -239,7 +239,9 @@ public final class EvidenceVerification {
                 return Status.PENDING;
             }
             finding = check.findOutputEvidence();
-            finding = finding != null ? finding : check.findGroupEvidence(omitMirroredOffsets(groupOffsets.getResult()), changelogId);
+            finding = finding != null
+                    ? finding
+                    : check.findGroupEvidence(omitMirroredOffsets(groupOffsets.getResult()), changelogId);
             if (finding == null) {
                 awaited = "the audit of its results";
                 // Only a finding prevents the repair of a tear, whose aborted records the audit would take for lost
@@ -277,10 +279,11 @@ public final class EvidenceVerification {
     /** A task that waits for its input has lost nothing if a mirror has copied the group's offsets of another cluster's changelog. */
     private Map<TopicPartition, PublishedOffset> omitMirroredOffsets(Map<TopicPartition, PublishedOffset> offsets) {
         Map<TopicPartition, PublishedOffset> own = new HashMap<>(offsets);
-        own.values().removeIf(offset -> program.hasHeldInput()
-                && PublishedCommit.decodeMetadata(offset.metadata())
-                        .filter(commit -> !commit.changelogId().equals(changelogId))
-                        .isPresent());
+        own.values()
+                .removeIf(offset -> program.hasHeldInput()
+                        && PublishedCommit.decodeMetadata(offset.metadata())
+                                .filter(commit -> !commit.changelogId().equals(changelogId))
+                                .isPresent());
         return own;
     }
 

@@ -1,14 +1,13 @@
 package dev.attest.snapshot;
 
-import dev.attest.execution.HandoverState;
-import dev.attest.execution.Lookback;
-import dev.attest.control.ControlAttributes;
-import dev.attest.store.CommitHeader;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.CommitLookup;
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.ControlAttributes;
 import dev.attest.control.ControlRecord.SnapshotRequest;
+import dev.attest.execution.HandoverState;
 import dev.attest.execution.InputPhase;
+import dev.attest.execution.Lookback;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.SkippedInput;
 import dev.attest.log.LogException;
@@ -17,6 +16,7 @@ import dev.attest.runtime.Backoff;
 import dev.attest.runtime.Scheduling;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.snapshot.SnapshotManifest.StoredFile;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.InputProgress;
@@ -240,14 +240,16 @@ public final class SnapshotWriter implements AutoCloseable {
     private boolean hasUnsavedChange(@Nullable CommitPoint last) {
         return last != null
                 && savedCommit != null
-                && ((isStarting(savedCommit.progress()) && !isStarting(last.header().progress()))
+                && ((isStarting(savedCommit.progress())
+                                && !isStarting(last.header().progress()))
                         || !ControlAttributes.hasEqualDefinitions(savedCommit, last.header()));
     }
 
     private static boolean isStarting(InputProgress progress) {
         return Lookback.isPending(progress)
                 || HandoverState.listInputs(progress).stream()
-                        .anyMatch(name -> InputPhase.fromProgress(progress, name).kind() != InputPhase.Kind.LIVE);
+                        .anyMatch(
+                                name -> InputPhase.fromProgress(progress, name).kind() != InputPhase.Kind.LIVE);
     }
 
     private SnapshotCatalog getCatalog() {
@@ -401,7 +403,9 @@ public final class SnapshotWriter implements AutoCloseable {
 
     private void finishCheck(SnapshotCheck check) {
         answerRequest("");
-        savedCommit = TaskInspector.summarizeManifest(check.latest().checkpoint()).commit().header();
+        savedCommit = TaskInspector.summarizeManifest(check.latest().checkpoint())
+                .commit()
+                .header();
         nextCheckMs = scheduling.getNowMs() + getCheckIntervalMs();
         host.permitTruncation(check.findTruncationOffset(host.getEpochMs() - host.getTruncationDelayMs()));
         awaitStep(Step.DELETE, check.deleteGarbage(job), deleted -> {

@@ -1,15 +1,14 @@
 package dev.attest.task;
 
-import dev.attest.log.OffsetRange;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.InputCountWatch;
 import dev.attest.control.LogMonitor;
-import dev.attest.log.AppendResult;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogException;
+import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.program.LogQueries;
 import dev.attest.program.PartitionerCandidates;

@@ -1,6 +1,5 @@
 package dev.attest.task;
 
-import dev.attest.store.InputPosition;
 import dev.attest.audit.TaskAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.Truncator;
@@ -15,6 +14,7 @@ import dev.attest.snapshot.SnapshotWriter;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.TaskStore;

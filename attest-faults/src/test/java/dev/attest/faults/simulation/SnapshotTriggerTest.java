@@ -17,8 +17,8 @@ class SnapshotTriggerTest extends RegionTestBase {
     @BeforeEach
     void restartWithoutSchedule() {
         run = new FailoverRun(/* seed= */ 7, 1, 1);
-        run.bucket.setSettings(process -> new SnapshotSettings(
-                Region.STORE, false, Duration.ofDays(3_650).toMillis(), FailoverRun.RETENTION_MS));
+        run.bucket.setSettings(process ->
+                new SnapshotSettings(Region.STORE, false, Duration.ofDays(3_650).toMillis(), FailoverRun.RETENTION_MS));
         run.sendPayments(run.source, 10);
         run.source.fleet.crashAll(/* isPowerLoss= */ false);
         run.runFor(20_000);
@@ -53,7 +53,8 @@ class SnapshotTriggerTest extends RegionTestBase {
     @Test
     void barriersOfAnOpenImportNeitherDelayNorCauseASnapshot() {
         String topic = Payments.IMPORTS.resolveName("app");
-        byte[] marker = ImportMarker.createOpening(1, run.scheduler.getEpochMs()).encodeKey();
+        byte[] marker =
+                ImportMarker.createOpening(1, run.scheduler.getEpochMs()).encodeKey();
         run.source.getCluster().append(new ProducerRecord<>(topic, 0, 0L, marker, new ImportBatch().toByteArray()));
         var unused = countSnapshotsUnderLoad();
         assertThat(run.source.readRecords(topic, 0)).hasSizeGreaterThan(20);
