@@ -10,6 +10,7 @@ import dev.attest.recovery.SnapshotRestore.TopicState;
 import dev.attest.recovery.SnapshotSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.runtime.RandomIds;
+import dev.attest.runtime.Stall;
 import dev.attest.snapshot.RestoreSignal;
 import dev.attest.snapshot.StoredTask;
 import dev.attest.store.CommittedRecord;
@@ -47,7 +48,19 @@ public final class Restoration {
         RUNNING,
         /** Its owner has failed to get the state. */
         UNLOADABLE,
-        PENDING
+        /** It waits for an operator. */
+        HALTED,
+        PENDING;
+
+        public static Condition fromStall(boolean isRunning, @Nullable Stall stall) {
+            if (stall != null && (stall.cause() == Stall.Cause.HALTED || stall.cause() == Stall.Cause.FAILED_RECORD)) {
+                return HALTED;
+            }
+            if (isRunning) {
+                return RUNNING;
+            }
+            return stall != null && stall.cause() == Stall.Cause.RESTORING && stall.isMovable() ? UNLOADABLE : PENDING;
+        }
     }
 
     private final RecoveryEnvironment environment;
@@ -166,6 +179,7 @@ public final class Restoration {
     private boolean waitForTasks(Supplier<List<TaskStatus>> statusSource, long deadlineMs) {
         long nextReportMs = scheduling.getNowMs() + REPORT_INTERVAL_MS;
         Set<Integer> replayedTasks = new HashSet<>();
+        List<TaskStatus> halted = List.of();
         try (ChangelogSource source = environment.openChangelog()) {
             while (true) {
                 List<TaskStatus> pending = statusSource.get().stream()
@@ -184,11 +198,26 @@ public final class Restoration {
                     if (recovery.hasHaltedTask()) {
                         return false;
                     }
+                    halted = requireNoLastingHalt(pending, halted);
                     nextReportMs = scheduling.getNowMs() + REPORT_INTERVAL_MS;
                 }
                 signalAndPause(/* isHold= */ false);
             }
         }
+    }
+
+    /** Returns the halted ones of {@code pending}. The workers report a halt for a moment after it was cleared, so only a repeated one counts. */
+    private static List<TaskStatus> requireNoLastingHalt(List<TaskStatus> pending, List<TaskStatus> earlier) {
+        List<TaskStatus> halted = pending.stream()
+                .filter(task -> task.condition() == Condition.HALTED)
+                .toList();
+        for (TaskStatus task : halted) {
+            if (earlier.stream().anyMatch(other -> other.partition() == task.partition())) {
+                throw new RefusalException(halted.size() + " task(s) have halted, such as task " + task.partition()
+                        + ": " + task.description() + ". Correct that (docs/runbook.md), and run the command again");
+            }
+        }
+        return halted;
     }
 
     private static boolean hasReplayed(ChangelogSource source, int task, Set<Integer> replayedTasks) {

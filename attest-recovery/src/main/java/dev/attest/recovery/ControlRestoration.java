@@ -2,16 +2,15 @@ package dev.attest.recovery;
 
 import dev.attest.control.ControlAttributes;
 import dev.attest.control.ControlRecord;
-import dev.attest.control.Definition;
 import dev.attest.log.OffsetRange;
-import dev.attest.runtime.RandomIds;
+import dev.attest.recovery.CopySource.Copy;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.FeatureLevel;
 import dev.attest.store.StoreDefinition;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,15 +18,27 @@ import java.util.stream.Stream;
 final class ControlRestoration {
     private ControlRestoration() {}
 
-    static void restoreRecords(DamagedLog log, List<CommitHeader> lastCommits) {
-        restoreFeatureLevel(log, lastCommits);
-        restoreDefinitions(log, lastCommits);
+    static void restoreRecords(DamagedLog log) {
+        ChangelogSource source = log.getSource();
+        List<Copy> states = IntStream.range(0, source.getPartitionCount())
+                .boxed()
+                .flatMap(task -> Stream.ofNullable(log.findLastCommit(task))
+                        .map(last -> new Copy(source.getIdentity(task), last, listCommittedStores(source, task))))
+                .toList();
+        restoreFeatureLevel(log, states.stream().map(Copy::commit).toList());
+        if (states.isEmpty()) {
+            return;
+        }
+        // An older release can have changed the definitions since.
+        if (states.stream().map(Copy::commit).noneMatch(ControlAttributes::hasStaleDefinitions)) {
+            var unused = new StateContext(log, states, ResultPolicy.EXACT).restoreHistory();
+        }
+        new RecordedStores(log, states, ResultPolicy.EXACT).addTombstones(states);
     }
 
     /** Restores the level of the state at {@code commit} if the changelog, from which a repin restores it, was lost too. */
     static void restoreFeatureLevel(DamagedLog log, int task, CommitHeader commit) {
-        ControlRecord.Halt halt = log.getControl().getTask(task).halt();
-        if (halt != null && halt.followsLostControlTopic()) {
+        if (log.followsLostControlTopic(task)) {
             restoreFeatureLevel(log, List.of(commit));
         }
     }
@@ -72,36 +83,20 @@ final class ControlRestoration {
         }
     }
 
-    /** The history tells which generation of a store is in use, and which stores and inputs a rollback has removed. */
-    private static void restoreDefinitions(DamagedLog log, List<CommitHeader> lastCommits) {
-        List<Definition> definitions = lastCommits.stream()
-                .map(ControlAttributes::parseDefinitions)
-                .max(Comparator.comparingInt(List::size))
-                .orElse(List.of());
-        if (definitions.isEmpty() || lastCommits.stream().anyMatch(ControlAttributes::hasStaleDefinitions)) {
-            return;
-        }
-        log.addStep("restore " + definitions.size() + " definitions", () -> {
-            for (int index = 0; index < definitions.size(); index++) {
-                log.readBack(log.getControlWriter()
-                        .append(new ControlRecord.Proposal(
-                                index + 1,
-                                RandomIds.createId(log.getEnvironment().getRandom()),
-                                definitions.get(index))));
-            }
-        });
-    }
-
     /** Without these windows, the next worker could pin a shorter one. */
     static Stream<StoreDefinition> streamCommittedStores(DamagedLog log) {
         return IntStream.range(0, log.getSource().getPartitionCount())
                 .boxed()
-                .flatMap(partition -> listCommittedStores(log.getSource(), partition).stream())
-                .filter(store -> !store.isInternal());
+                .flatMap(partition -> listCommittedStores(log.getSource(), partition).stream());
+    }
+
+    static List<StoreDefinition> listCommittedStores(ChangelogSource source, int partition) {
+        return listCommittedStores(source, partition, store -> !store.isInternal());
     }
 
     /** An operator's commits of positions name no store. */
-    static List<StoreDefinition> listCommittedStores(ChangelogSource source, int partition) {
+    static List<StoreDefinition> listCommittedStores(
+            ChangelogSource source, int partition, Predicate<StoreDefinition> isSelected) {
         OffsetRange range = source.getOffsets(partition);
         List<StoreDefinition> stores = new ArrayList<>();
         long startOffset = range.end();
@@ -111,11 +106,10 @@ final class ControlRestoration {
                 if (!commit.record().listStores().isEmpty()) {
                     stores.clear();
                     stores.addAll(commit.record().listStores());
-                    stores.removeIf(StoreDefinition::isInternal);
                 }
             });
         }
-        return stores;
+        return stores.stream().filter(isSelected).toList();
     }
 
     /** The claims were lost with the control topic, so no later owner would fence their sessions. */

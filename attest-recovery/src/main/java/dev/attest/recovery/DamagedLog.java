@@ -141,8 +141,12 @@ public final class DamagedLog implements AutoCloseable {
     static Set<String> listTopics(InputProgress progress) {
         Set<String> names = new TreeSet<>();
         progress.positions().keySet().forEach(name -> names.add(InputNames.getTopic(name)));
-        names.addAll(OutputPartitionCounts.parseCounts(progress).keySet());
+        names.addAll(listOutputs(progress));
         return names;
+    }
+
+    static Set<String> listOutputs(InputProgress progress) {
+        return OutputPartitionCounts.parseCounts(progress).keySet();
     }
 
     RecoveryEnvironment getEnvironment() {
@@ -290,6 +294,12 @@ public final class DamagedLog implements AutoCloseable {
     RecoveryState getRecovery(int partition) {
         var halt = control.getTask(partition).halt();
         return halt == null ? RecoveryState.EMPTY : halt.recovery();
+    }
+
+    /** See {@link ControlRecord.Halt#followsLostControlTopic}. */
+    boolean followsLostControlTopic(int partition) {
+        var halt = control.getTask(partition).halt();
+        return halt != null && halt.followsLostControlTopic();
     }
 
     boolean hasNote(int partition, HaltNote note) {

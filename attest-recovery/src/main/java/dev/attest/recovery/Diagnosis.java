@@ -25,6 +25,7 @@ public final class Diagnosis {
             Repin.listGrowthObjections(log)
                     .forEach(objection -> changes.add(objection + ". " + InputGrowth.ACCEPTANCE_ADVICE));
         }
+        Repin.findGrownImportTopic(log).ifPresent(changes::add);
         changes.forEach(change -> log.printLine("Every task: " + change));
 
         List<Integer> halted = log.selectHalted(List.of());

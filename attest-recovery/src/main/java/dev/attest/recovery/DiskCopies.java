@@ -15,6 +15,7 @@ final class DiskCopies implements CopySource {
     private final DamagedLog log;
     private final StateDirectory directory;
     private final TaskInspector inspector;
+    private @Nullable RecordedStores stores;
 
     DiskCopies(DamagedLog log, Path path) {
         this.log = log;
@@ -30,9 +31,7 @@ final class DiskCopies implements CopySource {
     @Override
     public @Nullable Copy findCopy(int task) {
         TaskReport.Content content = inspector.inspectTask(task).content();
-        return content == null || !content.isComplete()
-                ? null
-                : new Copy(content.identity(), content.commit().header());
+        return content == null || !content.isComplete() ? null : Copy.fromContent(content);
     }
 
     @Override
@@ -46,6 +45,14 @@ final class DiskCopies implements CopySource {
     public @Nullable String findDamage(Copy copy) {
         Evidence evidence = inspector.verifyTaskContent(copy.identity()).evidence();
         return evidence.kind() == Evidence.Kind.DAMAGED ? evidence.detail() : null;
+    }
+
+    @Override
+    public void addTombstones(Copy copy, ResultPolicy policy) {
+        if (stores == null) {
+            stores = new RecordedStores(log, List.of(copy), policy);
+        }
+        stores.addTombstones(List.of(copy));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.api.Partitioner;
+import dev.attest.control.ControlAttributes;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltCause;
 import dev.attest.control.HaltNote;
@@ -92,6 +93,13 @@ final class MirrorRestore {
                 () -> sourceIds.forEach(this::writeTakeover));
         lineage.addSteps(tasks.stream().map(MirroredTask::getPartition).toList());
         log.addStep("halt " + tasks.size() + " waiting task(s)", () -> haltTasks(tasks));
+        new StateContext(
+                        log,
+                        tasks.stream()
+                                .map(task -> CopySource.Copy.fromSnapshot(task.getSnapshot()))
+                                .toList(),
+                        ResultPolicy.EXACT)
+                .adoptHistory();
         log.addStep(
                 "commit their snapshots and input positions",
                 () -> ParallelTasks.runEach(log, tasks, this::commitTask));
@@ -234,11 +242,13 @@ final class MirrorRestore {
                         "task " + task.getPartition() + " has started during this command, by another one or by"
                                 + " a cut-over. 'attest recover resume' lets it continue");
             }
+            long claimOffset = session.getChain().claimOffset();
             session.adoptSnapshot(
                     task.getSnapshot(),
                     source.uri(),
-                    task.prepareProgress(own),
-                    session.getChain().claimOffset());
+                    ControlAttributes.moveDefinitions(
+                            task.prepareProgress(own), task.getSnapshot().getCommit(), claimOffset),
+                    claimOffset);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.attest.recovery;
 
 import dev.attest.control.Agreement;
+import dev.attest.control.ControlAttributes;
 import dev.attest.control.Definition;
 import dev.attest.execution.InputPhase;
 import dev.attest.log.InputNames;
@@ -10,14 +11,13 @@ import dev.attest.snapshot.RecordTail;
 import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
-import dev.attest.store.StoreDefinition;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 
 /** One snapshot of another changelog, and what follows it in this cluster's topics. */
@@ -32,7 +32,6 @@ final class MirroredSnapshot {
     private final InputWriters writers;
     private final Map<TopicPartition, Optional<OffsetRange>> laterRanges = new HashMap<>();
 
-    /** Throws {@link RefusalException} unless the workers run the job of {@code snapshot}. */
     MirroredSnapshot(DamagedLog log, StoredSnapshot snapshot, InputWriters writers) {
         this.writers = writers;
         this.log = log;
@@ -40,13 +39,19 @@ final class MirroredSnapshot {
         task = snapshot.task().partition();
         agreement = Optional.ofNullable(log.getControl().getAgreement())
                 .orElseThrow(() -> new RefusalException("no worker has defined the application on this cluster"));
-        SnapshotCopies.requireRestorable(log, snapshot);
-        requireDefinition();
     }
 
-    private void requireDefinition() {
+    /** Throws {@link RefusalException} unless this cluster has the topics of the snapshot. {@link StateContext} compares the stores. */
+    void requireRestorable() {
+        SnapshotCopies.requireRestorable(log, snapshot);
+        List<Definition> definitions = ControlAttributes.parseDefinitions(snapshot.getCommit());
+        Set<String> topics = DamagedLog.listTopics(getProgress());
+        if (!definitions.isEmpty()) {
+            topics.retainAll(definitions.get(definitions.size() - 1).topics().keySet());
+        }
+        agreement.getDefinition().retirements().droppedTopics().forEach(topics::remove);
         String source = "the snapshots in " + snapshot.task().objects().prefix();
-        for (String topic : DamagedLog.listTopics(getProgress())) {
+        for (String topic : topics) {
             if (!agreement.getDefinition().topics().containsKey(topic)) {
                 throw new RefusalException(source + " use the topic " + topic + ", but the workers use "
                         + agreement.getDefinition().topics().keySet() + ". Mirror each topic under its own name");
@@ -54,17 +59,8 @@ final class MirroredSnapshot {
         }
         for (String name : getProgress().positions().keySet()) {
             TopicPartition input = InputNames.parseName(name, task);
-            if (input.partition() >= log.getPartitionCount(input.topic())) {
+            if (topics.contains(input.topic()) && input.partition() >= log.getPartitionCount(input.topic())) {
                 throw new RefusalException(source + " have read " + input + ", which this cluster lacks");
-            }
-        }
-        for (StoreDefinition store : Objects.requireNonNull(snapshot.getCommit().extension())
-                .schema()
-                .stores()) {
-            if (!store.isInternal() && !agreement.listStoredStores().contains(store)) {
-                throw new RefusalException(
-                        source + " have " + store + ", but the workers have " + agreement.listStoredStores()
-                                + ". Start them with the job and the window of the other cluster");
             }
         }
     }

@@ -83,6 +83,7 @@ final class MirroredTask {
 
     private MirroredTask(
             DamagedLog log, MirroredSnapshot selected, Optional<InputProgress> newest, List<TopicPartition> outputs) {
+        selected.requireRestorable();
         snapshot = selected.getSnapshot();
         partition = snapshot.task().partition();
         managedInputs = selected.listManagedInputs();

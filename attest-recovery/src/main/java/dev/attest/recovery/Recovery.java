@@ -95,7 +95,12 @@ public final class Recovery {
         runOnHalted(tasks::contains, CompleteTransaction::repairTears);
         runOnHalted(
                 tasks::contains,
-                (log, halted) -> Reseed.writeMissingStates(log, halted, new DiskCopies(log, directory), policy));
+                (log, halted) -> StateContext.restoreBefore(
+                        log,
+                        halted,
+                        new DiskCopies(log, directory),
+                        policy,
+                        next -> Reseed.writeMissingStates(next, halted, new DiskCopies(next, directory), policy)));
         runOnHalted(
                 tasks::contains,
                 (log, halted) -> Reseed.writeLastCopies(log, halted, new DiskCopies(log, directory), policy));
@@ -163,8 +168,10 @@ public final class Recovery {
             runOnHalted(this::isSelected, (log, tasks) -> {
                 SnapshotCopies copies =
                         sources.computeIfAbsent(log, absent -> new SnapshotCopies(log, source, scratchDirectory));
-                copies.getLineage().addSteps(tasks);
-                Reseed.writeBackups(log, tasks, copies, policy);
+                StateContext.restoreBefore(log, tasks, copies, policy, next -> {
+                    copies.getLineage().addSteps(tasks);
+                    Reseed.writeBackups(next, tasks, copies, policy);
+                });
             });
         }
         resumeTasks();

@@ -14,7 +14,6 @@ import dev.attest.plan.RefusalException;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +68,9 @@ public final class Repin {
     }
 
     public static void replaceIdentity(DamagedLog log) {
+        findGrownImportTopic(log).ifPresent(fault -> {
+            throw new RefusalException(fault);
+        });
         if (listLogChanges(log).isEmpty()) {
             return;
         }
@@ -84,8 +86,7 @@ public final class Repin {
         log.getEnvironment().requireStoppedWorkers();
         if (pinned.isEmpty()) {
             ControlRestoration.fenceAllSessions(log);
-            ControlRestoration.restoreRecords(
-                    log, listLastCommits(log).stream().flatMap(Optional::stream).toList());
+            ControlRestoration.restoreRecords(log);
             HaltCopies.restoreHalts(log);
         }
         log.addNextAction(Repin::haltChangedTasks);
@@ -166,11 +167,26 @@ public final class Repin {
                     Objects.requireNonNull(log.getDescription().topics().get(name));
             if (agreement != null
                     && agreement.getDefinition().isOnlyInput(name)
+                    && !isImportTopic(log, name)
                     && topic.getPartitionCount() > pinned.partitionCount()) {
                 grown.put(name, topic);
             }
         });
         return grown;
+    }
+
+    private static boolean isImportTopic(DamagedLog log, String topic) {
+        TaskImports imports = TaskImports.findImports(log, 0, InputProgress.INITIAL);
+        return imports != null && imports.partition().topic().equals(topic);
+    }
+
+    /** Returns the workers' fault if the import topic has grown, which no operator can accept. */
+    static Optional<String> findGrownImportTopic(DamagedLog log) {
+        int taskCount = log.getSource().getPartitionCount();
+        return log.getTopics().outputs().stream()
+                .filter(topic -> log.getPartitionCount(topic) > taskCount && isImportTopic(log, topic))
+                .map(topic -> InputGrowth.describeManagedCount(topic, log.getPartitionCount(topic), taskCount))
+                .findFirst();
     }
 
     /** Returns why the workers do not read the partitions that were added to the inputs. */
@@ -200,7 +216,7 @@ public final class Repin {
                 streamPinnedStores(log));
     }
 
-    private static Stream<StoreDefinition> streamPinnedStores(DamagedLog log) {
+    static Stream<StoreDefinition> streamPinnedStores(DamagedLog log) {
         return log.getControl().getIdentities().stream().flatMap(identity -> identity.stores().values().stream());
     }
 
@@ -212,11 +228,8 @@ public final class Repin {
     private static void writeIdentity(
             DamagedLog log, String description, Identity actual, Stream<StoreDefinition> definitions) {
         List<Identity> pinned = log.getControl().getIdentities();
-        TreeMap<String, StoreDefinition> stores = new TreeMap<>();
-        definitions
-                .sorted(Comparator.comparingLong(StoreDefinition::windowSeconds))
-                .forEach(store -> stores.put(store.name(), store));
-        Identity replacement = new Identity(actual.clusterId(), actual.topics(), stores);
+        Identity replacement =
+                new Identity(actual.clusterId(), actual.topics(), StateContext.selectLongestWindows(definitions));
         log.addStep(description, () -> {
             log.readBack(log.getControlWriter().append(replacement));
             pinned.stream()

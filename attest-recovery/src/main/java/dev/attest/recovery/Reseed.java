@@ -99,7 +99,12 @@ public final class Reseed {
     }
 
     public static void writeCopies(DamagedLog log, List<Integer> partitions, Path path, ResultPolicy policy) {
-        writeCopies(log, partitions, new DiskCopies(log, path), policy, /* isLastResort= */ false);
+        StateContext.restoreBefore(
+                log,
+                partitions,
+                new DiskCopies(log, path),
+                policy,
+                next -> writeCopies(next, partitions, new DiskCopies(next, path), policy, /* isLastResort= */ false));
     }
 
     private static void writeCopies(
@@ -230,6 +235,7 @@ public final class Reseed {
     private static void writeCopy(
             DamagedLog log, int partition, CopySource copies, CopySource.Copy copy, CopySelection selection) {
         ResultPolicy policy = selection.policy();
+        StateContext.requireTaskCount(log, copy);
         log.getSource().useSchemaOf(partition, copy.commit());
         CommitHeader last = log.findFinalCommit(partition);
         String missingSchema = policy.mayRepeat() ? null : log.describeMissingSchema(partition);
@@ -300,6 +306,9 @@ public final class Reseed {
             return;
         }
         ControlRestoration.restoreFeatureLevel(log, partition, newest);
+        if (log.followsLostControlTopic(partition)) {
+            copies.addTombstones(copy, policy);
+        }
         boolean mayNeedRewind = missing != null
                 || !log.findLostResults(partition).isEmpty()
                 || results.stream().anyMatch(task -> {

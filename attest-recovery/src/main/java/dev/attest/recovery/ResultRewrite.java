@@ -197,7 +197,9 @@ final class ResultRewrite {
         }
         String obstacle = hasStage()
                 ? "writing them again would repeat the records of a repartition stage"
-                : "Kafka no longer has the state or the input to compute them";
+                : progress.positions().keySet().stream().anyMatch(log::isRemoved)
+                        ? "computing them needs an input or a stage that the job no longer has, or records that Kafka has deleted"
+                        : "Kafka no longer has the state or the input to compute them";
         log.addLoss(
                 new Loss(
                         Loss.Kind.MISSING_RESULTS,

@@ -28,6 +28,7 @@ public final class Resume {
                 .ifPresent(last -> lastCommits.put(partition, last)));
         lastCommits.keySet().forEach(partition -> Repin.requireOwnOffsets(log, partition));
         partitions.forEach(log::requireSchema);
+        ContextChecks.requireFittingWorkers(log, partitions);
         for (int partition : partitions) {
             CommitHeader last = lastCommits.get(partition);
             if (log.findCause(partition) instanceof HaltCause.Failover
@@ -37,6 +38,7 @@ public final class Resume {
                         "the failover of task " + partition + " has not ended. Run 'attest restore' again");
             }
             checkState(log, partition, last, policy);
+            ContextChecks.addLosses(log, partition, last, policy);
             ConfirmedImports.checkState(log, partition, last, policy);
             PositionPlan plan = last == null ? null : planPositions(log, partition, last, policy);
             // A new commit follows a comparison with the results.

@@ -1,6 +1,8 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.control.RecoveryState;
+import dev.attest.execution.ErasureTombstones;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.execution.ReplayExpectation;
@@ -16,6 +18,7 @@ import dev.attest.store.CommittedRecord;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import dev.attest.store.Timeline;
 import java.util.ArrayList;
@@ -170,7 +173,19 @@ record Rewind(
             }
         });
         Rewind rewind = found.get();
-        return rewind == null || rewind.dropsLostRecords(Objects.requireNonNull(previous.get())) ? null : rewind;
+        return rewind == null
+                        || rewind.crossesRemovedInput()
+                        || rewind.dropsLostRecords(Objects.requireNonNull(previous.get()))
+                ? null
+                : rewind;
+    }
+
+    /** The present job cannot repeat the effects of an input or a stage that it lacks. Other tasks have read this one's records in a stage. */
+    private boolean crossesRemovedInput() {
+        return distances.keySet().stream().anyMatch(log::isRemoved)
+                || !ContextChecks.listRemovedStages(
+                                log, target == null ? null : target.record().getHeader())
+                        .isEmpty();
     }
 
     /** Returns the commit from which a rebuild of {@code commit} reads the changelog. */
@@ -330,6 +345,7 @@ record Rewind(
     /** Rebuilds the target's state, commits it with {@code next} after {@code last}, and deletes the earlier records. */
     void commitState(CommitHeader last, InputProgress next) {
         int partition = log.getTask(input);
+        preserveTombstones(partition);
         log.getEnvironment().useScratchDirectory(directory -> {
             try (TaskStore store = StateRebuild.openStart(log.getSource(), partition, directory, target)) {
                 if (target != null) {
@@ -343,6 +359,27 @@ record Rewind(
                     Reseed.commitState(session, store, last, next);
                     session.deleteEarlierRecords();
                 }
+            }
+        });
+    }
+
+    /** After the loss of the control topic, and before an owner has published them again, only the last state has its tombstones. */
+    private void preserveTombstones(int partition) {
+        ChangelogSource source = log.getSource();
+        if (!log.getControl().getErasures().getTombstones(partition).isEmpty()
+                || ControlRestoration.listCommittedStores(source, partition, StoreDefinition.ERASURES::equals)
+                        .isEmpty()) {
+            return;
+        }
+        CommittedRecord last = Objects.requireNonNull(source.findLastCommit(partition, 0, UnreadableRecords.SKIP));
+        log.getEnvironment().useScratchDirectory(directory -> {
+            try (TaskStore store = StateRebuild.openStart(source, partition, directory, last)) {
+                rebuildState(store, last);
+                ErasureTombstones.listTombstones(store.readCommitted()).stream()
+                        .map(tombstone ->
+                                log.getControlWriter().append(new ControlRecord.CommittedErasure(partition, tombstone)))
+                        .toList()
+                        .forEach(log::readBack);
             }
         });
     }

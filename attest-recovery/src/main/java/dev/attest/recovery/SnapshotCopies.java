@@ -1,6 +1,8 @@
 package dev.attest.recovery;
 
-import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.control.Agreement;
+import dev.attest.control.ControlAttributes;
+import dev.attest.control.Definition;
 import dev.attest.plan.RefusalException;
 import dev.attest.snapshot.SnapshotDamageException;
 import dev.attest.snapshot.SnapshotManifest.StoredFile;
@@ -60,9 +62,7 @@ final class SnapshotCopies implements CopySource {
     @Override
     public @Nullable Copy findCopy(int task) {
         return selected.computeIfAbsent(task, this::selectSnapshot)
-                .map(snapshot -> new Copy(
-                        snapshot.checkpoint().identity(),
-                        snapshot.checkpoint().commit().header()))
+                .map(Copy::fromSnapshot)
                 .orElse(null);
     }
 
@@ -162,12 +162,20 @@ final class SnapshotCopies implements CopySource {
     /** Throws {@link RefusalException} unless {@code snapshot} is of this application's job, and can be restored by itself. */
     static void requireRestorable(DamagedLog log, StoredSnapshot snapshot) {
         InputProgress progress = snapshot.checkpoint().commit().header().progress();
-        if (!Collections.disjoint(
-                progress.positions().keySet(),
-                OutputPartitionCounts.parseCounts(progress).keySet())) {
+        List<Definition> definitions = ControlAttributes.parseDefinitions(snapshot.getCommit());
+        if (definitions.isEmpty()
+                ? !Collections.disjoint(progress.positions().keySet(), DamagedLog.listOutputs(progress))
+                : hasStage(definitions.get(definitions.size() - 1))) {
             throw new RefusalException(
                     "the job has a repartition stage, across which the snapshots of single tasks are no consistent cut."
                             + " Recover it from the workers' disks (docs/runbook.md)");
+        }
+        Agreement agreement = log.getControl().getAgreement();
+        if (agreement != null && hasStage(agreement.getDefinition())) {
+            throw new RefusalException("the job has a repartition stage, which was added after the snapshot of task "
+                    + snapshot.task().partition() + ". Its tasks would write the stage's records again, and read both."
+                    + " Recover it from the workers' disks (docs/runbook.md). Or stop the workers, delete the stage's"
+                    + " topic, start them with a version that drops the stage, and run the command again");
         }
         Set<String> usedTopics = DamagedLog.listTopics(progress);
         usedTopics.removeIf(topic -> topic.startsWith(log.getTopics().applicationId() + "-"));
@@ -183,8 +191,14 @@ final class SnapshotCopies implements CopySource {
             throw new RefusalException(
                     "the snapshots in " + snapshot.task().objects().prefix() + " are of "
                             + snapshot.manifest().taskCount() + " tasks, but the changelog has "
-                            + log.getSource().getPartitionCount() + " partitions");
+                            + log.getSource().getPartitionCount() + " partitions. "
+                            + StateContext.describeTaskCountChange(
+                                    log, snapshot.manifest().taskCount()));
         }
+    }
+
+    private static boolean hasStage(Definition definition) {
+        return definition.topics().containsValue(Definition.TopicRole.INPUT_AND_OUTPUT);
     }
 
     private boolean isAheadOfResults(int task, InputProgress progress) {

@@ -305,6 +305,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public @Nullable UUID findRestorationNonce() {
+        return visible.findRestorationNonce();
+    }
+
+    @Override
     public InputStarts getInputStarts() {
         return visible.getInputStarts();
     }

@@ -62,6 +62,7 @@ public final class ControlState implements ControlView {
     private volatile boolean isLevelHeld;
     private volatile ControlRecord.@Nullable SnapshotRequest snapshotRequest;
     private volatile @Nullable Agreement agreement;
+    private volatile @Nullable UUID restorationNonce;
     private volatile long position;
     private volatile int leaderEpoch;
     private volatile int identityEpoch;
@@ -260,6 +261,7 @@ public final class ControlState implements ControlView {
                     proposal.definition());
             definitions.add(new Logged<>(proposal.definition(), offset));
         } else {
+            restorationNonce = proposal.nonce();
             inputStarts.applyRestoredHistory(restored);
             definitions.clear();
             restored.definitions().forEach(definition -> definitions.add(new Logged<>(definition, offset)));
@@ -293,6 +295,11 @@ public final class ControlState implements ControlView {
     @Override
     public @Nullable Agreement getAgreement() {
         return agreement;
+    }
+
+    @Override
+    public @Nullable UUID findRestorationNonce() {
+        return restorationNonce;
     }
 
     @Override

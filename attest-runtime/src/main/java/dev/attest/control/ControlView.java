@@ -41,6 +41,11 @@ public interface ControlView {
     @Nullable
     Agreement getAgreement();
 
+    /** Returns the nonce of the last {@link ControlRecord.Proposal} that has restored a history, or null. */
+    default @Nullable UUID findRestorationNonce() {
+        return null;
+    }
+
     Roster getRoster();
 
     /** Returns the task's baseline, or null if it has none. */

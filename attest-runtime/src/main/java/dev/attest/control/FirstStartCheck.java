@@ -6,11 +6,13 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Scheduling;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides why the control topic has no identity record. If the changelog has records, the control topic was lost, and
- * the claims with it. If it has none, but the consumer group, this worker's disk, the state flag or a takeover shows an earlier run,
+ * the claims with it. If it has none, but the consumer group, this worker's disk, the state flag, a takeover or a snapshot shows an earlier run,
  * every task is halted before the first identity record lets any worker run one.
  */
 public final class FirstStartCheck {
@@ -27,6 +29,8 @@ public final class FirstStartCheck {
 
     private static final String RECOVERY_ADVICE =
             "the topics were lost, reseed the tasks from their disks (docs/runbook.md), or run 'attest restore' if there are snapshots";
+
+    private static final long SNAPSHOT_SEARCH_TIMEOUT_MS = 15_000;
 
     enum Result {
         PENDING,
@@ -43,21 +47,36 @@ public final class FirstStartCheck {
     private final List<Request<OffsetRange>> requests;
     private final Request<Evidence> evidence;
     private final Request<Optional<TopicPartition>> takeover;
+    private final Log log;
+    private final @Nullable Supplier<CompletableFuture<Optional<String>>> snapshotSearch;
+
+    /** Whether the worker can be one of a waiting region, to whose consumer group a mirror copies the other region's offsets. */
+    private final boolean mayHaveMirroredOffsets;
+
+    private final Scheduling scheduling;
     private final String stateFlagId;
+    private @Nullable Request<Optional<String>> snapshot;
+    private long snapshotDeadlineMs;
     private boolean hasSeenChangelogRecords;
     private @Nullable String haltReason;
 
-    /** {@code localPartitions} are the tasks of which this worker's disk has a copy. */
+    /** {@code localPartitions} are the tasks of which this worker's disk has a copy. {@code snapshotSearch} is null without a store. */
     FirstStartCheck(
             Log log,
             Topics topics,
             int partitionCount,
             List<Integer> localPartitions,
             @Nullable ResultFormat format,
+            @Nullable Supplier<CompletableFuture<Optional<String>>> snapshotSearch,
+            boolean hasHeldInput,
             ControlReader control,
             Scheduling scheduling) {
         this.control = control;
         this.localPartitions = localPartitions;
+        this.scheduling = scheduling;
+        this.log = log;
+        this.snapshotSearch = snapshotSearch;
+        mayHaveMirroredOffsets = hasHeldInput && snapshotSearch != null;
         reconciler = new Reconciler(new ControlWriter(log, topics.getControl()), control, scheduling);
         groupId = topics.applicationId();
         requests = streamPartitions(topics.getChangelog(), partitionCount)
@@ -109,11 +128,18 @@ public final class FirstStartCheck {
                 if (!takeover.poll()) {
                     return Result.PENDING;
                 }
-                if (takeover.getResult().isEmpty()) {
+                haltReason = takeover.getResult()
+                        .map(input ->
+                                HALT_REASON + input + " has the takeover of an earlier run. Since " + RECOVERY_ADVICE)
+                        .orElse(null);
+            }
+            if (haltReason == null) {
+                if (!pollSnapshotSearch()) {
+                    return Result.PENDING;
+                }
+                if (haltReason == null) {
                     return Result.FIRST_START;
                 }
-                haltReason = HALT_REASON + takeover.getResult().get() + " has the takeover of an earlier run. Since "
-                        + RECOVERY_ADVICE;
             }
         }
         // Another worker may have started meanwhile. Its identity record precedes all of this evidence.
@@ -121,8 +147,42 @@ public final class FirstStartCheck {
         return Result.PENDING;
     }
 
+    /** Returns whether the search has ended. An unavailable store delays a new application, but does not stop it. */
+    private boolean pollSnapshotSearch() {
+        var search = snapshotSearch;
+        if (search == null) {
+            return true;
+        }
+        if (snapshot == null) {
+            // A reset leaves the snapshots.
+            snapshot = new Request<>(
+                    "search the snapshot store for an earlier run",
+                    scheduling,
+                    () -> log.isStateFlagCleared()
+                            .thenCompose(wasReset ->
+                                    wasReset ? CompletableFuture.completedFuture(Optional.empty()) : search.get()));
+            snapshotDeadlineMs = scheduling.getNowMs() + SNAPSHOT_SEARCH_TIMEOUT_MS;
+        }
+        if (scheduling.hasReached(snapshotDeadlineMs)) {
+            return true;
+        }
+        if (!snapshot.poll()) {
+            return false;
+        }
+        haltReason = snapshot.getResult()
+                .map(location -> HALT_REASON + location + " has a snapshot of an earlier run on this cluster. If "
+                        + RECOVERY_ADVICE)
+                .orElse(null);
+        return true;
+    }
+
     private @Nullable String findHaltReason(Evidence found) {
-        Map<TopicPartition, PublishedOffset> offsets = found.groupOffsets();
+        Map<TopicPartition, PublishedOffset> offsets = new HashMap<>(found.groupOffsets());
+        if (mayHaveMirroredOffsets) {
+            offsets.values()
+                    .removeIf(offset ->
+                            PublishedCommit.decodeMetadata(offset.metadata()).isPresent());
+        }
         if (PublishedCommit.streamCommits(offsets).findAny().isPresent()) {
             return HALT_REASON + "consumer group " + groupId + " has offsets of this application's commits. Since "
                     + RECOVERY_ADVICE;

@@ -149,12 +149,15 @@ final class IdentityRegistration implements AutoCloseable {
             return true;
         }
         if (firstStartCheck == null) {
+            var snapshotSearch = context.snapshotSearch();
             firstStartCheck = new FirstStartCheck(
                     log,
                     topics,
                     getTaskCount(actual),
                     context.localPartitions().get(),
                     context.firstStart().resultFormat(),
+                    snapshotSearch == null ? null : () -> snapshotSearch.apply(actual.clusterId()),
+                    program.hasHeldInput(),
                     control,
                     scheduling);
         }
@@ -165,7 +168,7 @@ final class IdentityRegistration implements AutoCloseable {
                     + " has no identity record: the control topic was recreated or emptied. Run 'attest recover' for the options";
         }
         return result == FirstStartCheck.Result.FIRST_START
-                && (firstStartCheck.hasFoundEarlierCommits() || pollAdmission(actual));
+                && (firstStartCheck.hasFoundEarlierCommits() ? starts.pollAppendsAfterLoss() : pollAdmission(actual));
     }
 
     /** Returns true once the new application is known to repeat no results. */

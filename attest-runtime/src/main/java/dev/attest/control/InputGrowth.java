@@ -56,4 +56,10 @@ public final class InputGrowth {
                 .anyMatch(hash ->
                         IntStream.range(0, taskCount).noneMatch(task -> control.isPartitionerRevoked(task, hash)));
     }
+
+    /** Returns the fault of a topic that the application writes and reads itself, and whose {@code count} is not the task count. */
+    public static String describeManagedCount(String input, int count, int taskCount) {
+        return "input " + input + " has " + count + " partitions, but the application has " + taskCount
+                + " tasks, and writes that topic itself. Stop the workers, delete the topic with any unread records, start one worker and stop it, and run 'attest recover apply'";
+    }
 }

@@ -301,8 +301,7 @@ public final class LogMonitor implements AutoCloseable {
                 return InputGrowth.findUnevenCount(input, count, taskCount);
             }
             if (count != taskCount && !sourceInputs.contains(input)) {
-                return "input " + input + " has " + count + " partitions, but the application has " + taskCount
-                        + " tasks, and writes that topic itself. Run 'attest recover' for the options";
+                return InputGrowth.describeManagedCount(input, count, taskCount);
             }
         }
         return null;

@@ -3,10 +3,14 @@ package dev.attest.control;
 import dev.attest.runtime.Clock;
 import dev.attest.store.FeatureLevel;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker needs to register with its application.
@@ -18,6 +22,8 @@ import java.util.function.Supplier;
  * @param minLevel the lowest feature level at which the worker can run tasks
  * @param olderWorkerCheck returns true once no worker of an older release runs, and throws a {@link
  *     dev.attest.config.ConfigurationException} if one does. It is polled only below {@code minLevel}
+ * @param snapshotSearch gives the location of a snapshot of the application from the cluster with the given ID. It is null
+ *     without a snapshot store
  */
 public record RegistrationContext(
         ControlRecord.Member member,
@@ -27,8 +33,9 @@ public record RegistrationContext(
         FeatureLevel minLevel,
         BooleanSupplier olderWorkerCheck,
         FirstStartOptions firstStart,
-        Clock clock) {
-    /** Uses {@link FirstStartOptions#DEFAULT} and the system's clock. */
+        Clock clock,
+        @Nullable Function<String, CompletableFuture<Optional<String>>> snapshotSearch) {
+    /** Uses {@link FirstStartOptions#DEFAULT} and the system's clock, and has no snapshot store. */
     public RegistrationContext(
             ControlRecord.Member member,
             Supplier<UUID> nonces,
@@ -44,6 +51,7 @@ public record RegistrationContext(
                 minLevel,
                 olderWorkerCheck,
                 FirstStartOptions.DEFAULT,
-                Clock.SYSTEM);
+                Clock.SYSTEM,
+                null);
     }
 }

@@ -35,6 +35,7 @@ final class StartProposal {
     private final Map<String, Request<InputStart>> searches = new HashMap<>();
     private final Map<String, Request<Long>> appends = new HashMap<>();
     private volatile @Nullable String refusal;
+    private boolean isAfterLoss;
     private int clockReadCount;
 
     StartProposal(Log log, Program program, ControlView control, Scheduling scheduling, Supplier<UUID> nonces) {
@@ -57,10 +58,11 @@ final class StartProposal {
                                     "find the start of topic " + topic, scheduling, () -> resolveStart(topic)))
                     .poll();
         }
-        if (isDone || refusal != null) {
+        boolean isRefused = refusal != null && !isAfterLoss;
+        if (isDone || isRefused) {
             scans.close();
         }
-        if (refusal != null) {
+        if (isRefused) {
             throw new ConfigurationException("Cannot start the input of application '"
                     + program.getTopics().applicationId() + "': " + refusal);
         }
@@ -90,6 +92,15 @@ final class StartProposal {
             isDone &= appends.computeIfAbsent(topic, this::appendStart).poll();
         }
         return isDone;
+    }
+
+    /**
+     * As {@link #pollAppends}, for an application that has lost its internal topics. It refuses nothing, because most tasks get
+     * their positions from a disk or a snapshot. The recovery prints a loss for any other.
+     */
+    boolean pollAppendsAfterLoss() {
+        isAfterLoss = true;
+        return pollAppends();
     }
 
     /** The oldest records need no proposal, except to replace that of another version of the application. */

@@ -187,7 +187,8 @@ final class ActiveTask implements Participant {
                                         watermarks)));
         producerIds = new ProducerIdPublisher(
                 changelog.partition(), context.monitor().getChangelog().id(), context.ownership());
-        erasures = new TaskErasures(changelog.partition(), progress, execution.getErasures(), context, host);
+        erasures = new TaskErasures(
+                changelog.partition(), progress, store.readCommitted(), execution.getErasures(), context, host);
         committedCounts = RecordCounts.fromProgress(progress);
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);

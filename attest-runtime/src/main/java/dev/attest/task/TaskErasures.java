@@ -4,12 +4,14 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.Erasures;
+import dev.attest.execution.ErasureTombstones;
 import dev.attest.program.Erasure;
 import dev.attest.program.ErasureQueue;
 import dev.attest.runtime.Request;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.CommitField;
 import dev.attest.store.InputProgress;
+import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import java.util.HashSet;
@@ -36,6 +38,10 @@ final class TaskErasures {
     private final ControlView control;
     private final Set<UUID> knownRequests = new HashSet<>();
     private final Set<UUID> knownTombstones = new HashSet<>();
+
+    /** Those of the acquired state that the control topic has lost. A replay from an earlier state needs them. */
+    private final List<Erasure> lostTombstones;
+
     private List<ErasureQueue.Outcome> sealed;
     private List<ErasureQueue.Outcome> committed;
     private @Nullable Request<Long> publication;
@@ -43,7 +49,13 @@ final class TaskErasures {
     /** The {@link Erasures#getVersion} for which nothing remains to be done. */
     private long handledVersion;
 
-    TaskErasures(int partition, InputProgress progress, ErasureQueue queue, WorkerContext context, TaskHost host) {
+    TaskErasures(
+            int partition,
+            InputProgress progress,
+            StateReader state,
+            ErasureQueue queue,
+            WorkerContext context,
+            TaskHost host) {
         this.partition = partition;
         this.queue = queue;
         this.context = context;
@@ -52,7 +64,16 @@ final class TaskErasures {
         Applied applied = progress.findField(FIELD);
         sealed = applied == null ? List.of() : applied.outcomes();
         committed = sealed;
-        handledVersion = sealed.isEmpty() ? 0 : -1;
+        lostTombstones = context.program().supportsErasure()
+                ? ErasureTombstones.listTombstones(state).stream()
+                        .filter(tombstone ->
+                                !control.getErasures().getTombstones(partition).containsKey(tombstone.id())
+                                        && sealed.stream()
+                                                .noneMatch(
+                                                        outcome -> outcome.id().equals(tombstone.id())))
+                        .toList()
+                : List.of();
+        handledVersion = sealed.isEmpty() && lostTombstones.isEmpty() ? 0 : -1;
         sealed.forEach(outcome -> knownRequests.add(outcome.id()));
     }
 
@@ -95,22 +116,28 @@ final class TaskErasures {
     private @Nullable Request<Long> startPublication(Erasures erasures) {
         ControlWriter writer =
                 new ControlWriter(context.log(), context.program().getTopics().getControl());
-        for (ErasureQueue.Outcome outcome : committed) {
-            if (!isPublished(outcome, erasures)) {
-                Erasure tombstone = outcome.tombstone().orElseThrow();
-                StoredErasure stored = new StoredErasure(
-                        partition,
-                        tombstone,
-                        context.monitor().getChangelog().id(),
-                        control.getReplacedChangelogs().stream().sorted().toList());
-                return new Request<>(
-                        "publish an erasure of task " + partition,
-                        host,
-                        () -> stored.writeTo(
-                                        context.snapshots(), context.settings().applicationId())
-                                .thenCompose(unused ->
-                                        writer.append(new ControlRecord.CommittedErasure(partition, tombstone))));
-            }
+        List<Erasure> unpublished = Stream.concat(
+                        committed.stream()
+                                .filter(outcome -> !isPublished(outcome, erasures))
+                                .map(outcome -> outcome.tombstone().orElseThrow()),
+                        lostTombstones.stream()
+                                .filter(tombstone ->
+                                        !erasures.getTombstones(partition).containsKey(tombstone.id())))
+                .limit(1)
+                .toList();
+        if (!unpublished.isEmpty()) {
+            Erasure tombstone = unpublished.get(0);
+            StoredErasure stored = new StoredErasure(
+                    partition,
+                    tombstone,
+                    context.monitor().getChangelog().id(),
+                    control.getReplacedChangelogs().stream().sorted().toList());
+            return new Request<>(
+                    "publish an erasure of task " + partition,
+                    host,
+                    () -> stored.writeTo(context.snapshots(), context.settings().applicationId())
+                            .thenCompose(
+                                    unused -> writer.append(new ControlRecord.CommittedErasure(partition, tombstone))));
         }
         List<UUID> requestIds = erasures.listRequests().stream()
                 .map(Erasure::id)

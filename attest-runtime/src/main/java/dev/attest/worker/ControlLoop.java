@@ -33,6 +33,7 @@ import dev.attest.runtime.Loop;
 import dev.attest.runtime.RandomIds;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.snapshot.ContextWriter;
+import dev.attest.snapshot.EarlierSnapshots;
 import dev.attest.snapshot.RestoreSignal;
 import dev.attest.snapshot.RestoreWatch;
 import dev.attest.snapshot.TakeoverWatch;
@@ -134,7 +135,11 @@ final class ControlLoop extends Loop {
                         minLevel,
                         olderWorkers::poll,
                         environment.firstStart(),
-                        environment.clock()));
+                        environment.clock(),
+                        environment.snapshots().getSettings().store() == null
+                                ? null
+                                : new EarlierSnapshots(environment.snapshots(), settings.applicationId())
+                                        ::findSnapshot));
         stageRemoval = new StageRemovalCheck(
                 control,
                 () -> monitor.getChangelog().getPartitionCount(),

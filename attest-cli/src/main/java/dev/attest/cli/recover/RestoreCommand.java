@@ -113,11 +113,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private static TaskStatus describeTask(TaskRow task) {
         Stall stall = task.stall();
-        Condition condition = task.isRunning()
-                ? Condition.RUNNING
-                : stall != null && stall.cause() == Stall.Cause.RESTORING && stall.isMovable()
-                        ? Condition.UNLOADABLE
-                        : Condition.PENDING;
-        return new TaskStatus(task.partition(), condition, task.phase() + (stall == null ? "" : ", " + stall.detail()));
+        return new TaskStatus(
+                task.partition(),
+                Condition.fromStall(task.isRunning(), stall),
+                task.phase() + (stall == null ? "" : ", " + stall.detail()));
     }
 }

@@ -364,7 +364,8 @@ class FirstStartAdmissionTest {
                             FeatureLevel.MINIMUM,
                             () -> true,
                             new FirstStartOptions(Set.of(sharingIds), resultFormat),
-                            Clock.SYSTEM));
+                            Clock.SYSTEM,
+                            /* snapshotSearch= */ null));
         }
 
         @Override

@@ -181,8 +181,12 @@ final class ChangingJobRun {
     }
 
     ControlState readControl() {
+        return readControl(environment);
+    }
+
+    static ControlState readControl(Environment environment) {
         SimulatedPartition partition =
-                cluster.getPartition(environment.getTopics().getControl());
+                environment.cluster().getPartition(environment.getTopics().getControl());
         ControlState state = new ControlState();
         state.apply(
                 new Cursor.Batch(

@@ -60,7 +60,7 @@ final class FailoverRun {
     FailoverRun(long seed, int minTaskCount, int maxTaskCount, Consumer<SimulatedCluster> topicChange) {
         scheduler = new Scheduler(seed);
         recorder = new Recorder(scheduler, new Coverage(), null);
-        Scenario scenario = drawScenario(scheduler.getRandom().nextInt(minTaskCount, maxTaskCount + 1));
+        Scenario scenario = drawScenario(scheduler, scheduler.getRandom().nextInt(minTaskCount, maxTaskCount + 1));
         workload = new PaymentsWorkload(scheduler, scenario.taskCount()).enableResultFormat();
         template = new Environment(scheduler, scenario, new SimulatedCluster(scheduler), workload, recorder, bucket);
         ledger = new PaymentLedger(
@@ -76,7 +76,19 @@ final class FailoverRun {
         waitForSnapshots();
     }
 
-    private Scenario drawScenario(int taskCount) {
+    /** Returns the template for the {@link Region}s of another job, with one task. */
+    static Environment createTemplate(long seed) {
+        Scheduler scheduler = new Scheduler(seed);
+        return new Environment(
+                scheduler,
+                drawScenario(scheduler, 1),
+                new SimulatedCluster(scheduler),
+                new PaymentsWorkload(scheduler, 1),
+                new Recorder(scheduler, new Coverage(), null),
+                new SimulatedBucket());
+    }
+
+    private static Scenario drawScenario(Scheduler scheduler, int taskCount) {
         Scenario drawn = Scenario.draw(scheduler, 1);
         WorkerSettings settings = drawn.settings();
         return new Scenario(

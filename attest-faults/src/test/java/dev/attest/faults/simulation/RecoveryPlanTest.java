@@ -682,7 +682,8 @@ class RecoveryPlanTest extends PlanTestBase {
                     device.writeFile(file, content);
                 });
 
-        runWithCrashes(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+        // A repetition after a crash can already be the second run, which prints the loss.
+        createProcess().runCommand(Set.of(), recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
 
         assertThat(acceptEveryPlan(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY)))
                 .extracting(Loss::kind)

@@ -6,7 +6,6 @@ import dev.attest.backup.Restoration;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
-import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedCluster;
@@ -14,13 +13,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -136,14 +135,10 @@ final class Region {
     }
 
     private static Restoration.Condition getCondition(List<CopyReport> copies) {
-        if (copies.stream().anyMatch(copy -> copy.phase() == PhaseName.RUNNING)) {
-            return Restoration.Condition.RUNNING;
-        }
         return copies.stream()
-                        .flatMap(copy -> Stream.ofNullable(copy.stall()))
-                        .anyMatch(stall -> stall.cause() == Stall.Cause.RESTORING && stall.isMovable())
-                ? Restoration.Condition.UNLOADABLE
-                : Restoration.Condition.PENDING;
+                .map(copy -> Restoration.Condition.fromStall(copy.phase() == PhaseName.RUNNING, copy.stall()))
+                .min(Comparator.naturalOrder())
+                .orElse(Restoration.Condition.PENDING);
     }
 
     private List<Integer> listExpectedNumbers(int task) {

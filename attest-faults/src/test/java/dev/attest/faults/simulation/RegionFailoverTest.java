@@ -684,6 +684,8 @@ class RegionFailoverTest extends RegionTestBase {
             call.apply();
         });
         run.startTarget();
+        // The first start waits for its search of the store.
+        run.runFor(20_000);
         run.mirrorAll();
         run.target
                 .getCluster()
@@ -701,11 +703,12 @@ class RegionFailoverTest extends RegionTestBase {
     }
 
     @Test
-    void anotherWindowIsRefused() {
+    void longerWindowIsAccepted() {
         run = new FailoverRun(/* seed= */ 7, 1, 1);
         run.source.stopWorkers();
         run.startTarget(workload -> workload.awaitCutover(/* windowFactor= */ 2));
-        assertThatThrownBy(this::restoreTasks).hasMessageContaining("the window of the other cluster");
+        restoreTasks();
+        assertThat(run.target.fleet.countCopies(0, PhaseName.RUNNING)).isOne();
     }
 
     @Test

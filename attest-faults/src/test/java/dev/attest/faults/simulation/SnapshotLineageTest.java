@@ -137,6 +137,8 @@ class SnapshotLineageTest extends RegionTestBase {
         run.bucket.objects.putAll(firstStore);
         run.startTarget();
         run.target.getCluster().setClusterId(clusterId);
+        // A failback begins with a reset.
+        run.target.getCluster().setStateFlag(false);
         run.mirrorAll();
         run.stopSource();
 

@@ -217,14 +217,13 @@ class SnapshotTest extends SnapshotTestBase {
         StateDisk disk = findMachine(PhaseName.RUNNING).getDisk();
         waitForAllResults();
         waitForNextSnapshot();
-        // The upload then reads what the checkpoint of the next input has written.
+        // An upload begins with that write, and then reads what the checkpoint of the next input has written.
         bucket.setInterceptor((process, operation, key, call) -> {
-            if (operation == Operation.LIST && damageNewFile(disk)) {
+            if (operation == Operation.PUT && key.contains("/changelogs/") && damageNewFile(disk)) {
                 bucket.setInterceptor(SimulatedBucket.Interceptor.NONE);
             }
             call.apply();
         });
-        runFor(INTERVAL_MS - 1_500);
         producer.appendToAll();
         waitForNextSnapshot();
         assertThat(disk.damagedPartitions().isEmpty() && wipes.isEmpty()).isFalse();
@@ -288,7 +287,9 @@ class SnapshotTest extends SnapshotTestBase {
         settings = new SnapshotSettings(URI.create("file:///snapshots/"), isDeclared, INTERVAL_MS, RETENTION_MS);
         startWorkers(2, 1, 1, 0);
         bucket.setInterceptor((process, operation, key, call) -> {
-            if (!isVisible && process.getStatus().report().copies().get(0).phase() == PhaseName.STANDBY) {
+            if (!isVisible
+                    && process.getStatus().report().copies().stream()
+                            .anyMatch(copy -> copy.phase() == PhaseName.STANDBY)) {
                 throw new IOException("no such directory");
             }
             call.apply();

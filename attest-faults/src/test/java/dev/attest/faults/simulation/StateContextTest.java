@@ -1,0 +1,500 @@
+package dev.attest.faults.simulation;
+
+import static dev.attest.faults.simulation.VersionedRegion.Feature.DROPPED_STAGE;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.DROPPED_STORE;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.EXTRA_STORE;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.HELD_INPUT;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.LONG_WINDOW;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.MIGRATED_STORE;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.SECOND_INPUT;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.SECOND_INPUT_FROM_END;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.SHORT_WINDOW;
+import static dev.attest.faults.simulation.VersionedRegion.Feature.STAGE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.backup.ErasureSteps;
+import dev.attest.faults.KnownBug;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.plan.Loss;
+import dev.attest.recovery.Recovery;
+import dev.attest.recovery.Repin;
+import dev.attest.recovery.Resume;
+import dev.attest.runtime.SnapshotSettings;
+import dev.attest.task.PhaseName;
+import dev.attest.testkit.simulation.SimulatedPartition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recoveries, restores and failovers of a job that has changed. Each version processes ten records of each of its inputs. */
+class StateContextTest {
+    private final Environment template = FailoverRun.createTemplate(1);
+    private final SimulatedBucket bucket = template.bucket();
+    private final VersionedRegion first = new VersionedRegion(template);
+
+    StateContextTest() {
+        bucket.setSettings(process -> new SnapshotSettings(Region.STORE, false, 20_000, FailoverRun.RETENTION_MS));
+    }
+
+    private void failWrites(Predicate<String> isFailing) {
+        bucket.setInterceptor((process, operation, key, call) -> {
+            if (operation == SimulatedBucket.Operation.PUT && isFailing.test(key)) {
+                throw new IOException("the store is unavailable");
+            }
+            call.apply();
+        });
+    }
+
+    /** Waits for a snapshot, and lets the present changelog have no later one. */
+    private void takeLastSnapshot() {
+        first.runFor(45_000);
+        String changelogId = first.region.getChangelogId().toString();
+        failWrites(key -> key.contains(changelogId + "/"));
+    }
+
+    /** Leaves the store as release 0.4.0 has written it. */
+    private void deleteContexts() {
+        bucket.objects.keySet().removeIf(key -> key.contains("/contexts/"));
+    }
+
+    private void loseEverything() {
+        first.loseBothTopics();
+        first.loseDisk();
+    }
+
+    private static List<String> describeLosses(List<Loss> losses, Loss.Kind kind) {
+        return losses.stream()
+                .filter(loss -> loss.kind() == kind)
+                .map(Loss::description)
+                .toList();
+    }
+
+    private void restoreCompleteState(VersionedRegion.Feature... features) {
+        first.startWorker(features);
+        assertThat(describeLosses(first.restore(/* isFailover= */ false), Loss.Kind.INCOMPLETE_STATE))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void migratedStoreSurvivesTheLossOfBothTopics(boolean hasDisk) {
+        first.runVersion();
+        first.runVersion(MIGRATED_STORE);
+        takeLastSnapshot();
+        first.loseBothTopics();
+        deleteContexts();
+        if (hasDisk) {
+            first.startWorker(MIGRATED_STORE);
+            first.recover();
+            first.startWorker(MIGRATED_STORE);
+        } else {
+            first.loseDisk();
+            restoreCompleteState(MIGRATED_STORE);
+        }
+
+        assertThat(first.processRecord()).isEqualTo("[10011]");
+    }
+
+    @Test
+    void storeThatWasAddedAgainKeepsItsGeneration() {
+        first.runVersion();
+        first.runVersion(EXTRA_STORE);
+        first.runVersion();
+        first.runVersion(EXTRA_STORE);
+        takeLastSnapshot();
+        loseEverything();
+
+        restoreCompleteState(EXTRA_STORE);
+
+        assertThat(first.processRecord()).isEqualTo("[41, 11]");
+    }
+
+    @Test
+    void migrationAfterTheSnapshotRunsAgainWithoutAStoredContext() {
+        first.runVersion();
+        takeLastSnapshot();
+        loseEverything();
+        deleteContexts();
+
+        restoreCompleteState(MIGRATED_STORE);
+
+        assertThat(first.processRecord()).isEqualTo("[10001]");
+    }
+
+    @Test
+    void storeThatWasDroppedAfterTheSnapshotReturnsEmpty() {
+        first.runVersion(EXTRA_STORE);
+        takeLastSnapshot();
+        first.runVersion(DROPPED_STORE);
+        first.runVersion(EXTRA_STORE);
+        loseEverything();
+
+        restoreCompleteState(EXTRA_STORE);
+
+        // The present version processes the 20 records after the snapshot again.
+        assertThat(first.processRecord()).isEqualTo("[31, 21]");
+    }
+
+    @Test
+    void unconfirmedDropIsAPrintedLoss() {
+        first.runVersion(EXTRA_STORE);
+        takeLastSnapshot();
+        failWrites(key -> !key.endsWith("-intent"));
+        first.runVersion(DROPPED_STORE);
+        first.runVersion(EXTRA_STORE);
+        loseEverything();
+        first.startWorker(EXTRA_STORE);
+
+        assertThat(describeLosses(first.restore(/* isFailover= */ false), Loss.Kind.INCOMPLETE_STATE))
+                .anyMatch(description -> description.contains("removes KEY_VALUE store 'extra'"));
+    }
+
+    @Test
+    void onlyARemovalWaitsForTheStore() {
+        first.runVersion();
+        failWrites(key -> true);
+        first.runVersion(EXTRA_STORE);
+
+        first.startWorker(DROPPED_STORE);
+        assertThat(first.region.fleet.countCopies(0, PhaseName.RUNNING)).isZero();
+
+        failWrites(key -> false);
+        assertThat(first.processRecord()).isEqualTo("[21]");
+    }
+
+    @Test
+    void workersThatLackAStoreOfTheStateAreRefusedUntilTheyHaveIt() {
+        first.runVersion(EXTRA_STORE);
+        takeLastSnapshot();
+        loseEverything();
+        first.startWorker();
+
+        assertThatThrownBy(() -> first.restore(/* isFailover= */ false)).hasMessageContaining("store 'extra'");
+
+        restoreCompleteState(EXTRA_STORE);
+        assertThat(first.processRecord()).isEqualTo("[11, 11]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shorterWindowIsRefusedUntilItIsRestoredOrUnpinned(boolean isUnpinned) {
+        first.runVersion(LONG_WINDOW);
+        takeLastSnapshot();
+        loseEverything();
+        deleteContexts();
+        first.startWorker(SHORT_WINDOW);
+
+        assertThatThrownBy(() -> first.restore(/* isFailover= */ false))
+                .hasMessageContaining("has had a window of 2592000 s");
+
+        if (isUnpinned) {
+            first.runCommand(recovery -> recovery.apply(Repin::unpinWindows));
+        }
+        restoreCompleteState(isUnpinned ? SHORT_WINDOW : LONG_WINDOW);
+        assertThat(first.processRecord()).isEqualTo("[11]");
+    }
+
+    @Test
+    void recoveryFromADiskPinsItsWindow() {
+        first.runVersion(LONG_WINDOW);
+        first.loseBothTopics();
+        first.startWorker(SHORT_WINDOW);
+        first.recover();
+
+        assertThatThrownBy(() -> first.startWorker(SHORT_WINDOW)).hasMessageContaining("has had a window of 2592000 s");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startPositionAfterTheSnapshotIsRestoredOrItsLossIsPrinted(boolean isStored) {
+        first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
+        first.runVersion();
+        takeLastSnapshot();
+        first.runVersion(SECOND_INPUT_FROM_END);
+        loseEverything();
+        if (!isStored) {
+            deleteContexts();
+        }
+        first.startWorker(SECOND_INPUT_FROM_END);
+
+        List<Loss> losses = first.restore(/* isFailover= */ false);
+
+        assertThat(describeLosses(losses, Loss.Kind.MISSING_RESULTS)).hasSize(isStored ? 0 : 1);
+        assertThat(first.processRecord()).isEqualTo(isStored ? "[31]" : "[21]");
+    }
+
+    @Test
+    void repinKeepsTheStartPositionForALaterStartWithoutState() {
+        first.sendRecords(VersionedRegion.SECOND_INPUT, 100);
+        first.runVersion(SECOND_INPUT_FROM_END);
+        first.loseControlTopic();
+        first.recover();
+        first.startWorker(SECOND_INPUT_FROM_END);
+        first.loseChangelog();
+        first.loseDisk();
+
+        first.runCommand(Recovery::pinTopics);
+        first.runCommand(
+                recovery -> recovery.apply(log -> Resume.clearHalts(log, List.of(0), RecoveryTestBase.REPEAT)));
+        first.startWorker(SECOND_INPUT_FROM_END);
+
+        assertThat(first.processRecord()).isEqualTo("[21]");
+    }
+
+    @Test
+    void stageThatWasAddedAfterTheSnapshotIsRefusedUntilItIsDropped() {
+        first.runVersion();
+        takeLastSnapshot();
+        first.runVersion(STAGE);
+        first.loseChangelog();
+        first.loseDisk();
+        first.runCommand(Recovery::pinTopics);
+        first.startWorker(STAGE);
+
+        assertThatThrownBy(() -> first.restore(/* isFailover= */ false)).hasMessageContaining("repartition stage");
+
+        first.stopWorker();
+        first.region.getCluster().deleteTopic(VersionedRegion.getStageTopic());
+        first.startWorker(DROPPED_STAGE);
+        first.restore(/* isFailover= */ false);
+        assertThat(first.processRecord()).isEqualTo("[21]");
+    }
+
+    @Test
+    void snapshotAfterTheRollbackOfAStageIsRestoredWithoutItsTopic() {
+        first.runVersion();
+        first.runVersion(STAGE);
+        first.runVersion();
+        takeLastSnapshot();
+        loseEverything();
+        first.region.getCluster().deleteTopic(VersionedRegion.getStageTopic());
+
+        restoreCompleteState();
+
+        assertThat(first.processRecord()).isEqualTo("[31]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void restoreAcrossARemovedInputPrintsItsUnreadRecords(int laterCount) {
+        first.runVersion();
+        first.runVersion(SECOND_INPUT);
+        takeLastSnapshot();
+        first.sendRecords(VersionedRegion.SECOND_INPUT, laterCount);
+        first.runFor(5_000);
+        first.runVersion();
+        loseEverything();
+        first.startWorker();
+
+        assertThat(describeLosses(first.restore(/* isFailover= */ false), Loss.Kind.INCOMPLETE_STATE))
+                .hasSize(laterCount == 0 ? 0 : 1)
+                .allMatch(description -> description.contains("no longer reads refunds"));
+    }
+
+    private SimulatedPartition getOutput() {
+        return first.region.environment.getPartition(Region.OUTPUT, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rewindDoesNotCrossARemovedInputOrStage(boolean isStage) {
+        bucket.setSettings(process -> SnapshotSettings.DEFAULT);
+        first.runVersion();
+        long lossOffset = getOutput().getOffsets().end();
+        first.runVersion(isStage ? STAGE : SECOND_INPUT);
+        first.runVersion();
+        first.stopWorker();
+        getOutput().truncateTo(lossOffset);
+
+        List<Loss> losses = first.runCommand(Recovery::resumeTasks);
+        first.startWorker();
+
+        assertThat(describeLosses(losses, Loss.Kind.MISSING_RESULTS)).isNotEmpty();
+        assertThat(first.processRecord()).isEqualTo(isStage ? "[31]" : "[41]");
+    }
+
+    @Test
+    void stateOfAnotherTaskCountIsRefused() {
+        first.runVersion();
+        first.loseBothTopics();
+        var topics = first.region.environment.getTopics();
+        first.region.getCluster().addPartition(Region.INPUT);
+        first.region.getCluster().createTopic(topics.getChangelog(), 2, 1 << 20);
+        first.startWorker();
+
+        assertThatThrownBy(first::recover).hasMessageContaining("task.count=1");
+
+        first.loseBothTopics();
+        first.startWorker();
+        first.recover();
+        first.startWorker();
+        assertThat(first.processRecord()).isEqualTo("[11]");
+    }
+
+    @Test
+    void snapshotHaltsTheFirstStartWhenNothingElseShowsAnEarlierRun() {
+        first.runVersion();
+        takeLastSnapshot();
+        loseEverything();
+        first.region.getCluster().getGroupOffsets().clear();
+        first.region.getCluster().expireTransactionalIds();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+
+        first.startWorker();
+        assertThat(first.region.environment.readHalts().get(0).reason()).contains("has a snapshot of an earlier run");
+
+        first.restore(/* isFailover= */ false);
+        assertThat(first.processRecord()).isEqualTo("[11]");
+    }
+
+    private void eraseKey() {
+        ErasureSteps.eraseSubject(
+                first.region.createProcess(), VersionedRegion.KEY.getBytes(UTF_8), Duration.ofMinutes(3));
+    }
+
+    /** Returns the losses of a recovery from a disk that precedes an erasure. */
+    private List<Loss> recoverDiskBeforeErasure() {
+        first.runVersion();
+        first.stopWorker();
+        StateDisk olderDisk = first.machine.getDisk().copy(1);
+        first.startWorker();
+        eraseKey();
+        first.loseBothTopics();
+        first.machine.replaceDisk(olderDisk);
+        first.startWorker();
+        List<Loss> losses = first.recover();
+        first.startWorker();
+        return losses;
+    }
+
+    @Test
+    void recoveryFromAnOlderDiskRepeatsAStoredErasure() {
+        recoverDiskBeforeErasure();
+
+        assertThat(first.processRecord()).isEqualTo("[1]");
+    }
+
+    @Test
+    @KnownBug("the erased count")
+    void recoveryFromAnOlderDiskRepeatsAnErasureWithoutAStore() {
+        bucket.setSettings(process -> SnapshotSettings.DEFAULT);
+        recoverDiskBeforeErasure();
+
+        assertThat(first.processRecord()).as("the erased count").isEqualTo("[1]");
+    }
+
+    @Test
+    void unreadableStoreIsAPrintedLoss() {
+        first.runVersion();
+        first.loseBothTopics();
+        first.startWorker();
+
+        bucket.runDuringOutage(() -> assertThat(describeLosses(first.recover(), Loss.Kind.INCOMPLETE_STATE))
+                .anyMatch(description -> description.startsWith("the erasures")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rewindAfterALostControlTopicRepeatsAnErasure(boolean hasRunSince) {
+        bucket.setSettings(process -> SnapshotSettings.DEFAULT);
+        first.runVersion();
+        long lossOffset = getOutput().getOffsets().end();
+        first.processRecord();
+        eraseKey();
+        first.processRecord();
+        first.loseControlTopic();
+        first.recover();
+        if (hasRunSince) {
+            first.startWorker();
+            first.stopWorker();
+            assertThat(ChangingJobRun.readControl(first.region.environment)
+                            .getErasures()
+                            .getTombstones(0))
+                    .hasSize(1);
+        }
+        getOutput().truncateTo(lossOffset);
+
+        first.runCommand(Recovery::resumeTasks);
+        first.startWorker();
+
+        assertThat(first.processRecord()).isEqualTo("[2]");
+    }
+
+    private void failOver(VersionedRegion second) {
+        first.stopWorker();
+        SimulatedMirror mirror = new SimulatedMirror(first.region.getCluster(), second.region.getCluster());
+        first.region.listMirroredPartitions().forEach(partition -> mirror.copyRecords(partition, Long.MAX_VALUE));
+        second.runFor(5_000);
+        second.region.isMirrorFirst = true;
+        assertThat(second.restore(/* isFailover= */ true)).isEmpty();
+    }
+
+    @Test
+    void failoverFollowsAMigrationThatTheSecondRegionHasNotHad() {
+        first.runVersion();
+        first.runVersion(MIGRATED_STORE);
+        takeLastSnapshot();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT, MIGRATED_STORE);
+
+        failOver(second);
+
+        assertThat(second.processRecord()).isEqualTo("[10011]");
+    }
+
+    @Test
+    void failoverIgnoresTheWaitingRegionsOwnHistory() {
+        first.runVersion(EXTRA_STORE);
+        takeLastSnapshot();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+        second.startWorker(HELD_INPUT, DROPPED_STORE);
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+
+        failOver(second);
+
+        assertThat(second.processRecord()).isEqualTo("[11, 11]");
+    }
+
+    @Test
+    void failoverNeedsTheLongerWindowAndAcceptsEarlierSnapshots() {
+        first.runVersion(SHORT_WINDOW);
+        first.runVersion(LONG_WINDOW);
+        takeLastSnapshot();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT, SHORT_WINDOW);
+        first.stopWorker();
+        assertThatThrownBy(() -> second.restore(/* isFailover= */ true))
+                .hasMessageContaining("has had a window of 2592000 s");
+
+        second.startWorker(HELD_INPUT, LONG_WINDOW);
+        failOver(second);
+
+        assertThat(second.processRecord()).isEqualTo("[21]");
+    }
+
+    @Test
+    void restoreExitsAtAnUnpublishedHalt() {
+        first.runVersion();
+        takeLastSnapshot();
+        first.sendRecords(Region.INPUT, 1);
+        loseEverything();
+        first.region.getCluster().append(new ProducerRecord<>(Region.INPUT, 0, null, new byte[1]));
+        first.startWorker();
+
+        // The first command can see the task run before it reaches the record without a key.
+        assertThatThrownBy(() -> {
+                    first.restore(/* isFailover= */ false);
+                    first.runFor(30_000);
+                    first.restore(/* isFailover= */ false);
+                })
+                .hasMessageContaining("1 task(s) have halted");
+    }
+}

@@ -1,0 +1,98 @@
+package dev.attest.recovery;
+
+import dev.attest.objectstore.ObjectStore;
+import dev.attest.plan.Loss;
+import dev.attest.recovery.CopySource.Copy;
+import dev.attest.snapshot.SnapshotService;
+import dev.attest.snapshot.StoredContext;
+import dev.attest.snapshot.StoredErasure;
+import dev.attest.store.SnapshotCatalog;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What has happened after some states, according to the command's snapshot store, or else to those that they and the workers name. */
+final class RecordedStores {
+    private interface Reader<T> {
+        List<T> readAll(ObjectStore store, String applicationId) throws IOException;
+    }
+
+    private final DamagedLog log;
+    private final ResultPolicy policy;
+    private final SnapshotService service;
+    private final SortedSet<String> uris = new TreeSet<>();
+    private @Nullable List<StoredErasure> erasures;
+
+    RecordedStores(DamagedLog log, List<Copy> states, ResultPolicy policy) {
+        this.log = log;
+        this.policy = policy;
+        service = log.getSource().getSnapshots();
+        URI configured = service.getSettings().store();
+        if (configured != null) {
+            uris.add(configured.toString());
+        } else {
+            uris.addAll(log.getControl().getSnapshotStores());
+            states.stream()
+                    .flatMap(state -> Stream.ofNullable(SnapshotCatalog.fromCommit(state.commit())))
+                    .forEach(catalog -> uris.add(catalog.location().uri()));
+        }
+    }
+
+    /** Blocks. */
+    List<StoredContext> readContexts() {
+        return readAll(StoredContext::readAll, "the changes of the job");
+    }
+
+    /** Adds the step that copies to the control topic the tombstones that can follow {@code states}. Blocks. */
+    void addTombstones(List<Copy> states) {
+        if (uris.isEmpty()) {
+            log.printLine(
+                    "Without a snapshot store, only the tasks' states record their erasures. Repeat any erasure that"
+                            + " was confirmed after the last commit of a recovered state");
+            return;
+        }
+        if (erasures == null) {
+            erasures = readAll(StoredErasure::readAll, "the erasures");
+        }
+        Set<UUID> stateIds = states.stream()
+                .map(state -> state.identity().changelogTopicId())
+                .collect(Collectors.toSet());
+        Set<UUID> ids = new TreeSet<>(stateIds);
+        erasures.stream()
+                .filter(erasure -> erasure.replacedChangelogs().stream().anyMatch(stateIds::contains))
+                .forEach(erasure -> ids.add(erasure.changelogId()));
+        SnapshotLineage.addTombstones(
+                log,
+                erasures,
+                ids,
+                states.stream().map(state -> state.identity().partition()).toList());
+    }
+
+    /** Adds a loss for each store that cannot be read. */
+    private <T> List<T> readAll(Reader<T> reader, String content) {
+        List<T> objects = new ArrayList<>();
+        for (String uri : uris) {
+            try {
+                objects.addAll(reader.readAll(
+                        service.getStore(URI.create(uri)), log.getTopics().applicationId()));
+            } catch (IOException | IllegalArgumentException e) {
+                log.printLine("Cannot read " + content + " in " + uri + ": " + e.getMessage());
+                log.addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        Loss.ALL_TASKS,
+                        policy.mayRepeat(),
+                        content + " after its state are unknown, because the snapshot store " + uri
+                                + " cannot be read. Give the command access to it, or name a copy as snapshot.store in --config");
+            }
+        }
+        return objects;
+    }
+}

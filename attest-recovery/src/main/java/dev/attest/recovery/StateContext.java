@@ -1,0 +1,395 @@
+package dev.attest.recovery;
+
+import dev.attest.control.Agreement;
+import dev.attest.control.ControlAttributes;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlRecord.Identity;
+import dev.attest.control.ControlRecord.InputStart;
+import dev.attest.control.ControlView;
+import dev.attest.control.Definition;
+import dev.attest.control.DefinitionHistory;
+import dev.attest.log.InputNames;
+import dev.attest.log.Topics;
+import dev.attest.plan.Loss;
+import dev.attest.plan.RefusalException;
+import dev.attest.program.Retirements;
+import dev.attest.recovery.CopySource.Copy;
+import dev.attest.runtime.RandomIds;
+import dev.attest.snapshot.StoredContext;
+import dev.attest.store.CommitHeader;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.StoreDefinition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What gives some tasks' states their meaning: the definitions, the start positions, the windows and the task count. It comes
+ * from their commits and from the snapshot store, for a control topic that was lost or is another cluster's ({@code
+ * journal/state-context.md}). The workers' definition then follows it as a deployment does.
+ */
+final class StateContext {
+    private final DamagedLog log;
+    private final ControlView control;
+    private final List<Copy> states;
+    private final List<StoredContext> stored;
+
+    /** Null if neither the commits nor the store show a definition. */
+    private final @Nullable DefinitionHistory history;
+
+    /** Throws {@link RefusalException} unless {@code states} can be those of this changelog's tasks. Blocks. */
+    StateContext(DamagedLog log, List<Copy> states, ResultPolicy policy) {
+        this.log = log;
+        this.states = states;
+        control = log.getControl();
+        states.forEach(state -> requireTaskCount(log, state));
+        stored = new RecordedStores(log, states, policy).readContexts();
+        List<DefinitionHistory> histories = states.stream()
+                .flatMap(state -> Stream.ofNullable(findHistory(state)))
+                .toList();
+        history = histories.stream()
+                .max(Comparator.comparingInt(DefinitionHistory::getLength)
+                        .thenComparingInt(candidate -> candidate.starts().size()))
+                .orElse(null);
+        if (history != null) {
+            states.forEach(state -> requireAncestor(state.identity().partition(), state.commit(), history));
+            addUnconfirmedChange(history, policy);
+        }
+    }
+
+    /**
+     * Gives a lost control topic the context of the {@code copies} of {@code tasks}, and continues with {@code action}, whose
+     * plan depends on it.
+     */
+    static void restoreBefore(
+            DamagedLog log, List<Integer> tasks, CopySource copies, ResultPolicy policy, Consumer<DamagedLog> action) {
+        List<Copy> states = tasks.stream()
+                .filter(log::followsLostControlTopic)
+                // The choice among the snapshots of a task with a commit reads them all, and that commit has a context.
+                .filter(task -> !copies.isBackup() || log.findLastCommit(task) == null)
+                .flatMap(task -> Stream.ofNullable(copies.findCopy(task)))
+                .toList();
+        if (!states.isEmpty()) {
+            Repin.requirePinned(log);
+            StateContext context = new StateContext(log, states, policy);
+            boolean hasHistoryStep = context.restoreHistory();
+            if (context.pinWindows() || hasHistoryStep) {
+                log.addNextAction(action);
+                return;
+            }
+        }
+        action.accept(log);
+    }
+
+    /** The keys of a state belong to its task under one task count only. */
+    static void requireTaskCount(DamagedLog log, Copy state) {
+        int task = state.identity().partition();
+        int taskCount = log.getSource().getPartitionCount();
+        int formerCount = ControlAttributes.getTaskCount(state.commit());
+        if (formerCount == 0
+                ? state.commit().progress().positions().keySet().stream()
+                        .allMatch(name -> log.getTask(InputNames.parseName(name, task)) == task)
+                : formerCount == taskCount) {
+            return;
+        }
+        throw new RefusalException("the state of task " + task + " is one of "
+                + (formerCount == 0 ? "another number of" : formerCount) + " tasks, but "
+                + log.getTopics().getChangelog() + " has " + taskCount + " partitions. "
+                + describeTaskCountChange(log, formerCount));
+    }
+
+    /** Returns the steps to topics for {@code formerCount} tasks, which is 0 if it is unknown. */
+    static String describeTaskCountChange(DamagedLog log, int formerCount) {
+        return "Stop the workers, delete the topics " + log.getTopics().applicationId()
+                + "-* that they have just created, start them with task.count"
+                + (formerCount == 0 ? " at its former value" : "=" + formerCount) + ", and begin again";
+    }
+
+    /** Returns the definitions up to the state's commit, and the later ones that the store has confirmed. */
+    private @Nullable DefinitionHistory findHistory(Copy state) {
+        if (ControlAttributes.countDefinitions(state.commit()) == 0) {
+            return null;
+        }
+        DefinitionHistory committed = parseHistory(state.commit());
+        Optional<DefinitionHistory> later = streamContexts(state)
+                .sorted(Comparator.comparingInt(
+                        context -> -context.replacedChangelogs().size()))
+                .map(context -> context.isIntent() ? removeLast(context.history()) : context.history())
+                .filter(candidate -> committed == null
+                        ? hasParts(candidate.definitions().get(0), state)
+                        : committed.isPrefixOf(candidate))
+                .max(Comparator.comparingInt(DefinitionHistory::getLength));
+        return later.orElseGet(() -> committed == null ? inferHistory(state) : committed);
+    }
+
+    /** What the workers have stored since the loss is only their own definition. */
+    private Stream<StoredContext> streamContexts(Copy state) {
+        UUID stateId = state.identity().changelogTopicId();
+        UUID currentId = log.getTopicId(log.getTopics().getChangelog());
+        return stored.stream()
+                .filter(context -> context.continuesChangelog(stateId)
+                        && (stateId.equals(currentId) || !context.changelogId().equals(currentId)));
+    }
+
+    private static @Nullable DefinitionHistory parseHistory(CommitHeader commit) {
+        List<Definition> definitions = ControlAttributes.parseDefinitions(commit);
+        return definitions.isEmpty() ? null : new DefinitionHistory(definitions, List.of());
+    }
+
+    private static DefinitionHistory removeLast(DefinitionHistory intent) {
+        return new DefinitionHistory(intent.definitions().subList(0, intent.getLength() - 1), intent.starts());
+    }
+
+    private static Set<String> listInputs(Copy state) {
+        return new TreeSet<>(state.commit().progress().positions().keySet().stream()
+                .map(InputNames::getTopic)
+                .toList());
+    }
+
+    private static boolean hasParts(Definition definition, Copy state) {
+        return listInputs(state).stream().allMatch(definition::isInput)
+                && state.listOwnStores().stream().allMatch(store -> {
+                    StoreDefinition defined = definition.stores().get(store.name());
+                    return defined != null && defined.kind() == store.kind();
+                });
+    }
+
+    /**
+     * The commits of an application that has never changed do not repeat its definition. Returns one with the state's stores and
+     * inputs if the workers' first definition lacks some of them, and otherwise null.
+     */
+    private @Nullable DefinitionHistory inferHistory(Copy state) {
+        Definition first = control.getAgreement() == null
+                ? null
+                : DefinitionHistory.fromControl(control).definitions().get(0);
+        if (first == null || hasParts(first, state)) {
+            return null;
+        }
+        Set<String> inputs = listInputs(state);
+        Set<String> outputs =
+                new TreeSet<>(DamagedLog.listOutputs(state.commit().progress()));
+        outputs.removeIf(topic -> !inputs.contains(topic) && !first.topics().containsKey(topic));
+        first.topics().keySet().stream().filter(topic -> !first.isInput(topic)).forEach(outputs::add);
+        Topics topics =
+                new Topics(log.getTopics().applicationId(), List.copyOf(inputs), List.copyOf(outputs), List.of());
+        return new DefinitionHistory(
+                List.of(Definition.create(topics, state.listOwnStores())
+                        .withPartitioner(first.partitioner())
+                        .withSettings(first.settings())),
+                List.of());
+    }
+
+    private static void requireAncestor(int task, CommitHeader commit, DefinitionHistory history) {
+        DefinitionHistory committed = parseHistory(commit);
+        if (committed != null && !committed.isPrefixOf(history)) {
+            throw new RefusalException(
+                    "the state of task " + task + " has had other definitions than that of another task, so"
+                            + " one of them is of another application with this ID, or from before a reset. Leave out the disk"
+                            + " that has it, or select its other tasks with --partition");
+        }
+    }
+
+    /** Workers that have the intended definition complete the change. */
+    private void addUnconfirmedChange(DefinitionHistory confirmed, ResultPolicy policy) {
+        states.stream()
+                .flatMap(this::streamContexts)
+                .filter(StoredContext::isIntent)
+                .map(StoredContext::history)
+                .filter(intent -> intent.getLength() > confirmed.getLength() && confirmed.isPrefixOf(intent))
+                .filter(intent -> control.getRoster().listDefinitions().stream()
+                        .noneMatch(
+                                definition -> intent.withDefinition(definition).getLength() == intent.getLength()))
+                .findFirst()
+                .ifPresent(intent -> log.addLoss(
+                        Loss.Kind.INCOMPLETE_STATE,
+                        Loss.ALL_TASKS,
+                        policy.mayRepeat(),
+                        "a deployment had begun that " + intent.getLast().describeChange(confirmed.getLast())
+                                + ". If it has ended, the removed stores return with their former entries. Start the"
+                                + " workers with that version to complete it"));
+    }
+
+    /** Adds the steps after which the control topic has the states' definitions, and returns whether there is one. */
+    boolean restoreHistory() {
+        if (history == null) {
+            return false;
+        }
+        if (control.getAgreement() == null) {
+            addProposals(history);
+            return true;
+        }
+        DefinitionHistory present = DefinitionHistory.fromControl(control);
+        boolean isContinued = history.isPrefixOf(present);
+        List<InputStart> otherStarts = history.starts().stream()
+                .filter(start -> control.getInputStarts().findResolvedStart(start.topic()) != null
+                        || (!start.partitions().isEmpty()
+                                && !start.equals(control.getInputStarts().findAgreedStart(start.topic()))))
+                .toList();
+        if (isContinued && otherStarts.isEmpty()) {
+            return false;
+        }
+        DefinitionHistory restored =
+                new DefinitionHistory((isContinued ? present : history).definitions(), history.starts());
+        boolean isNeeded = !restored.isEquivalentTo(present)
+                || otherStarts.stream()
+                        .anyMatch(start -> states.stream()
+                                .anyMatch(state -> !listInputs(state).contains(start.topic())));
+        if (!isNeeded && !hasLevel5()) {
+            return false;
+        }
+        IntStream.range(0, log.getSource().getPartitionCount())
+                .forEach(task -> Optional.ofNullable(log.findLastCommit(task))
+                        .ifPresent(last -> requireAncestor(task, last, restored)));
+        addReplacement(restored);
+        return true;
+    }
+
+    /** Adds the steps of a failover, after which the control topic has the states' definitions and then the workers'. */
+    void adoptHistory() {
+        DefinitionHistory present = DefinitionHistory.fromControl(control);
+        DefinitionHistory source = history != null
+                ? history
+                : new DefinitionHistory(
+                        present.definitions().subList(present.getLength() - 1, present.getLength()), List.of());
+        String conflict = findObjection(source, present.getLast(), collectWindows());
+        if (conflict != null) {
+            throw new RefusalException("the workers cannot continue the other cluster's application: " + conflict
+                    + ". Start them with the job and the window of that cluster. If they are refused, stop them, run"
+                    + " 'attest reset', and delete their state directories first");
+        }
+        DefinitionHistory restored =
+                new DefinitionHistory(source.withDefinition(present.getLast()).definitions(), List.of());
+        for (Copy state : states) {
+            ContextChecks.addFailoverLosses(log, state, source.withDefinition(present.getLast()));
+        }
+        if (!(restored.isPrefixOf(present) && present.isPrefixOf(restored))
+                && (hasLevel5() || !restored.isEquivalentTo(present))) {
+            addReplacement(restored);
+        }
+    }
+
+    /**
+     * Returns why a worker with {@code definition} cannot follow {@code history}, or null.
+     *
+     * @param windows stores with the shortest permitted windows, by their stored names
+     */
+    static @Nullable String findObjection(
+            DefinitionHistory history, Definition definition, SortedMap<String, StoreDefinition> windows) {
+        String conflict = history.findConflict(definition);
+        if (conflict != null) {
+            return conflict;
+        }
+        Agreement next = history.withDefinition(definition).deriveAgreement();
+        for (StoreDefinition store : definition.stores().values()) {
+            StoreDefinition former = windows.get(next.getStoredName(store.name()));
+            if (former != null && store.windowSeconds() < former.windowSeconds()) {
+                return "store '" + Retirements.getBaseName(store.name()) + "' has had a window of "
+                        + former.windowSeconds() + " s, but the workers' is " + store.windowSeconds()
+                        + " s, which would expire entries for good";
+            }
+        }
+        return null;
+    }
+
+    private boolean hasLevel5() {
+        return control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)
+                || states.stream()
+                        .anyMatch(state ->
+                                ControlAttributes.getLevelNumber(state.commit()) >= FeatureLevel.LEVEL_5.getNumber());
+    }
+
+    private UUID createId() {
+        return RandomIds.createId(log.getEnvironment().getRandom());
+    }
+
+    /** Every release reads these records. */
+    private void addProposals(DefinitionHistory restored) {
+        log.addStep("restore " + restored.getLength() + " definitions", () -> {
+            List<Definition> definitions = restored.definitions();
+            for (int index = 0; index < definitions.size(); index++) {
+                for (InputStart start : restored.starts()) {
+                    if (!start.partitions().isEmpty()
+                            && definitions.get(index).isInput(start.topic())
+                            && (index == 0 || !definitions.get(index - 1).isInput(start.topic()))) {
+                        log.readBack(log.getControlWriter()
+                                .append(new InputStart(
+                                        createId(), start.topic(), start.topicId(), start.partitions())));
+                    }
+                }
+                log.readBack(log.getControlWriter()
+                        .append(new ControlRecord.Proposal(index + 1, createId(), definitions.get(index))));
+            }
+        });
+    }
+
+    private void addReplacement(DefinitionHistory restored) {
+        if (!control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
+            if (control.getRoster().hasWorkerBelow(FeatureLevel.LEVEL_5)) {
+                throw new RefusalException(
+                        "the states have had other definitions than the workers', whose restoration needs"
+                                + " feature level 5. Restart every worker with this release and without max.feature.level, and run"
+                                + " 'attest upgrade remove --absent'");
+            }
+            log.addAppend(
+                    "raise the feature level to 5, which ends the rollback to an older release",
+                    new ControlRecord.Level(FeatureLevel.LEVEL_5));
+        }
+        log.addStep("restore " + restored.getLength() + " definition(s) of the states", () -> {
+            // A coordinator's proposal can take the epoch first.
+            UUID nonce = createId();
+            do {
+                int epoch = Objects.requireNonNull(control.getAgreement()).getEpoch() + 1;
+                log.readBack(log.getControlWriter()
+                        .append(new ControlRecord.Proposal(epoch, nonce, restored.getLast(), Optional.of(restored))));
+            } while (!nonce.equals(control.findRestorationNonce()));
+        });
+    }
+
+    /** Returns by their stored names the stores of the states and of the history, each with its longest window. */
+    private SortedMap<String, StoreDefinition> collectWindows() {
+        List<StoreDefinition> stores = new ArrayList<>();
+        states.forEach(state -> stores.addAll(state.listOwnStores()));
+        if (history != null) {
+            stores.addAll(history.deriveAgreement().listStoredStores());
+        }
+        return selectLongestWindows(stores.stream());
+    }
+
+    static SortedMap<String, StoreDefinition> selectLongestWindows(Stream<StoreDefinition> stores) {
+        SortedMap<String, StoreDefinition> byName = new TreeMap<>();
+        stores.sorted(Comparator.comparingLong(StoreDefinition::windowSeconds))
+                .forEach(store -> byName.put(store.name(), store));
+        return byName;
+    }
+
+    /** Adds the step after which no worker applies a shorter window than the states have, and returns whether it is needed. */
+    private boolean pinWindows() {
+        SortedMap<String, StoreDefinition> pinned = selectLongestWindows(Repin.streamPinnedStores(log));
+        SortedMap<String, StoreDefinition> windows = collectWindows();
+        List<String> names = windows.values().stream()
+                .filter(store -> store.windowSeconds()
+                        > Optional.ofNullable(pinned.get(store.name()))
+                                .map(StoreDefinition::windowSeconds)
+                                .orElse(0L))
+                .map(StoreDefinition::name)
+                .toList();
+        if (!names.isEmpty()) {
+            Identity actual = log.getActualIdentity();
+            log.addAppend(
+                    "pin the windows that the stores " + names + " have had",
+                    new Identity(actual.clusterId(), actual.topics(), windows));
+        }
+        return !names.isEmpty();
+    }
+}
