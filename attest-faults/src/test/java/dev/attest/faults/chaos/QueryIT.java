@@ -146,33 +146,43 @@ class QueryIT {
     void replacedOwnerNeverAnswersFromItsOldState() {
         try (PaymentsJob job = startJob("replaced", 0, unchecked -> {})) {
             commitPayment(job);
-            // A worker that has handed the task over in the meantime would forward the query.
-            job.waitForRunningTasks(status -> status.countTasksWithoutStandby() == 0
-                    && status.workers().stream()
-                            .allMatch(row -> row.runningCount() == PARTITION_COUNT / workers.size()));
-            for (int index = 0; index < workers.size(); index++) {
-                assertThat(waitForAnswer(index, "merchant=shop")).contains(formatTotal(1));
+            // A worker that loses the task just before it is cut off forwards the query, so that round shows nothing.
+            int count = 1;
+            while (!isQueryRefusedByCutOffOwner(job, ++count)) {
+                assertThat(count).as("rounds in which the task moved before the cut").isLessThan(6);
             }
-            int owner = findOwner(job);
-
-            // The owner can neither send heartbeats nor read of its replacement, but still reaches its peers.
-            try (ProxyRule unused = brokers.proxy()
-                    .addRule(
-                            ProxyRule.Action.HOLD_REQUEST,
-                            request -> request.isFrom(PaymentsJob.getWorkerName(owner + 1)))) {
-                commitPayment(job);
-                assertThat(sendRequest(owner, "merchant=shop&partition=0")).startsWith("503");
-                assertThat(waitForAnswer((owner + 1) % urls.size(), "merchant=shop"))
-                        .contains(formatTotal(2));
-            }
-            assertThat(waitForAnswer(owner, "merchant=shop")).contains(formatTotal(2));
 
             int pausedOwner = findOwner(job);
             workers.get(pausedOwner).pause();
             commitPayment(job);
             workers.get(pausedOwner).resume();
-            assertThat(waitForAnswer(pausedOwner, "merchant=shop&partition=0")).contains(formatTotal(3));
+            assertThat(waitForAnswer(pausedOwner, "merchant=shop&partition=0")).contains(formatTotal(count + 1));
         }
+    }
+
+    /** Commits payment number {@code count} while the owner is cut off. That worker must refuse, or include the payment. */
+    private boolean isQueryRefusedByCutOffOwner(PaymentsJob job, int count) {
+        job.waitForRunningTasks(status -> status.countTasksWithoutStandby() == 0
+                && status.workers().stream().allMatch(row -> row.runningCount() == PARTITION_COUNT / workers.size()));
+        for (int index = 0; index < workers.size(); index++) {
+            assertThat(waitForAnswer(index, "merchant=shop")).contains(formatTotal(count - 1));
+        }
+        int owner = findOwner(job);
+        boolean isRefused;
+
+        // The owner can neither send heartbeats nor read of its replacement, but still reaches its peers.
+        try (ProxyRule unused = brokers.proxy()
+                .addRule(ProxyRule.Action.HOLD_REQUEST, request -> request.isFrom(PaymentsJob.getWorkerName(owner + 1)))) {
+            commitPayment(job);
+            String response = sendRequest(owner, "merchant=shop&partition=0");
+            isRefused = response.startsWith("503");
+            if (!isRefused) {
+                assertThat(response).contains(formatTotal(count));
+            }
+            assertThat(waitForAnswer((owner + 1) % urls.size(), "merchant=shop")).contains(formatTotal(count));
+        }
+        assertThat(waitForAnswer(owner, "merchant=shop")).contains(formatTotal(count));
+        return isRefused;
     }
 
     /** Starts workers with the default partitioner on a state whose merchants in {@code customPartition} fit no hash. */
