@@ -149,7 +149,9 @@ class QueryIT {
             // A worker that loses the task just before it is cut off forwards the query, so that round shows nothing.
             int count = 1;
             while (!isQueryRefusedByCutOffOwner(job, ++count)) {
-                assertThat(count).as("rounds in which the task moved before the cut").isLessThan(6);
+                assertThat(count)
+                        .as("rounds in which the task moved before the cut")
+                        .isLessThan(6);
             }
 
             int pausedOwner = findOwner(job);
@@ -172,14 +174,17 @@ class QueryIT {
 
         // The owner can neither send heartbeats nor read of its replacement, but still reaches its peers.
         try (ProxyRule unused = brokers.proxy()
-                .addRule(ProxyRule.Action.HOLD_REQUEST, request -> request.isFrom(PaymentsJob.getWorkerName(owner + 1)))) {
+                .addRule(
+                        ProxyRule.Action.HOLD_REQUEST,
+                        request -> request.isFrom(PaymentsJob.getWorkerName(owner + 1)))) {
             commitPayment(job);
             String response = sendRequest(owner, "merchant=shop&partition=0");
             isRefused = response.startsWith("503");
             if (!isRefused) {
                 assertThat(response).contains(formatTotal(count));
             }
-            assertThat(waitForAnswer((owner + 1) % urls.size(), "merchant=shop")).contains(formatTotal(count));
+            assertThat(waitForAnswer((owner + 1) % urls.size(), "merchant=shop"))
+                    .contains(formatTotal(count));
         }
         assertThat(waitForAnswer(owner, "merchant=shop")).contains(formatTotal(count));
         return isRefused;

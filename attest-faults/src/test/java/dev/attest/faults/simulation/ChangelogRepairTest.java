@@ -15,6 +15,7 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,7 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
     private final List<Event.Committed> commits = new ArrayList<>();
     private History history;
     private long logStart;
+    private final List<Long> appliedOffsets = new ArrayList<>();
     private boolean holdsLevel;
 
     @Override
@@ -72,6 +74,8 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
         recorder.addInvariant(event -> {
             if (event instanceof Event.Committed committed) {
                 commits.add(committed);
+            } else if (event instanceof Event.Applying applying) {
+                appliedOffsets.add(applying.commit().offset());
             }
         });
         assertThat(scheduler.runUntil(() -> commits.size() == 5, 60_000)).isTrue();
@@ -98,6 +102,12 @@ class ChangelogRepairTest extends LoadedFleetTestBase {
     void rewriteThatIsTruncatedInTurnIsWrittenAgain() {
         startRewrite();
         logStart = commits.get(3).commit().offset();
+        // A standby that the log start passes is rightly wiped.
+        assertThat(scheduler.runUntil(() -> Collections.frequency(appliedOffsets, logStart) == 2, 60_000))
+                .isTrue();
+        assertThat(getRebuildOffset())
+                .as("the rebuild start of the unfinished rewrite")
+                .isLessThan(logStart);
 
         environment.getPartition(environment.getTopics().getChangelog(), 0).deleteBefore(logStart);
 

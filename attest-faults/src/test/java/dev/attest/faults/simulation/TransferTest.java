@@ -45,6 +45,7 @@ class TransferTest extends LoadedFleetTestBase {
     private long minTransferBytes;
     private long receivedBytes;
     private int responseCount;
+    private long offerDelayMs;
     private boolean hasStage;
     private int publishedCount;
     private int failedCount;
@@ -226,11 +227,15 @@ class TransferTest extends LoadedFleetTestBase {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void transfersSlowDownWhileEitherSideHasABacklog(int machineIndex) {
+        // The runs are identical until their backlog, so this one tells when their transfers would begin.
+        TransferTest unloaded = new TransferTest();
+        long unloadedDurationMs = unloaded.replaceLostWorker(machineIndex, 0, 0);
+
         // At most one of the two begins in the period that is exempt from the pause.
         assertThat(Math.max(
-                        new TransferTest().replaceLostWorker(machineIndex, 50_000, 17_500),
-                        new TransferTest().replaceLostWorker(machineIndex, 50_000, 18_500)))
-                .isGreaterThan(3 * new TransferTest().replaceLostWorker(machineIndex, 0, 18_500));
+                        new TransferTest().replaceLostWorker(machineIndex, 50_000, unloaded.offerDelayMs - 2_000),
+                        new TransferTest().replaceLostWorker(machineIndex, 50_000, unloaded.offerDelayMs - 1_000)))
+                .isGreaterThan(3 * unloadedDurationMs);
     }
 
     /** Returns the time from the first offer until the second machine has all copies. The other one gets no files. */
@@ -245,6 +250,7 @@ class TransferTest extends LoadedFleetTestBase {
         runFor(40_000);
         getMachine(2).setEnabled(false);
         getMachine(2).crash(false);
+        long crashMs = scheduler.getMonotonicMs();
         runFor(backlogDelayMs);
         getMachine(backloggedIndex).getProcess().getConnection().setMaxLatencyMs(30);
         int partition = getMachine(backloggedIndex).getProcess().getStatus().report().copies().stream()
@@ -258,6 +264,7 @@ class TransferTest extends LoadedFleetTestBase {
         responseCount = 0;
         runUntil(() -> responseCount > 0);
         long startMs = scheduler.getMonotonicMs();
+        offerDelayMs = startMs - crashMs;
         runUntil(() -> listTargetFiles().stream()
                         .filter(file -> file.endsWith("MANIFEST"))
                         .count()

@@ -1,0 +1,19 @@
+# Tests that failed now and then
+
+The developers of 0.4.0 listed seven such tests. None of the failures had kept its logs. Each was run again to find its cause; a simulation is deterministic, so there the scheduler's seed was varied instead.
+
+| Test | Reproduced | Cause | Change |
+| --- | --- | --- | --- |
+| `TransferTest#transfersSlowDownWhileEitherSideHasABacklog` | 4 of 24 runs, with latency on the state flag | It added its backlog 18.5 s after a crash, but the transfers begin after 18.4 to 22.6 s, depending on the schedule. They could end first | An identical run without a backlog gives the time. The ratio is unchanged. 0 of 18 failed, the failing seeds among them |
+| `ChangelogRepairTest#rewriteThatIsTruncatedInTurnIsWrittenAgain` | 0 of 210 | [Seen once](changed-tests.md): it deleted records that the standby had not read, so the wipe was right | It waits for the standby, and asserts that the rewrite is still unfinished |
+| `QueryIT#replacedOwnerNeverAnswersFromItsOldState` | 0 of 12 on three saturated cores | Inferred: the task moved between the choice of the owner and its cut. That worker then knows the new owner, and forwards | Every round must give 503 or the current total, and the test repeats the cut, at most five times, until it has seen a 503 |
+| `LateRequestIT#lateCommitEndsNoLaterTransactionAndLateWriteJoinsNone` | Not run | The spare producer's request | None. The test already selects requests by client ID; the note was out of date |
+| `GroupingTest#keepsTasksOfOneBrokerTogether` | 2 of 24 runs with other seeds | Each such worker had a task with five times the base load on one of its outlying brokers. `BrokerCost` makes no swap that adds imbalance, and only exchanges one task for one, so it is a local optimum | None. The manual promises no bound, the test's is unchanged, and its own seed passes |
+| `ManyTasksTest`, seed 410004 | Not again | [Slow moves after graceful stops](changed-tests.md), which is the known issue of rolling restarts | None |
+| `RestoreSuccessionIT#exportedApplicationIsFencedAfterItsOutputIsRecreated` | 0 of 24 on three saturated cores | Unknown | None |
+
+**Wrong guesses.**
+
+- That the recreated output's creation returns while the broker still has the old topic. In 40 deletions and creations in a row it never did.
+- That a pause of the owner just before the cut would reproduce the query's failure. That run passed, probably because the task had already returned.
+- That more starvation would show the causes. At the lowest priority on busy cores, the tests only timed out while connecting.
