@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param valueSerde likewise
  * @param layout how the step arranges the entries, or empty if it stores plain values. It can never change
  * @param tableInput the input whose latest rows the store holds, or null
- * @param feedsWindows whether other windows or a join expect the results of these windows at their closing time
  */
 public record StoreDescription(
         String name,
@@ -20,5 +19,4 @@ public record StoreDescription(
         Serde<?> keySerde,
         Serde<?> valueSerde,
         String layout,
-        @Nullable Topic<?, ?> tableInput,
-        boolean feedsWindows) {}
+        @Nullable Topic<?, ?> tableInput) {}

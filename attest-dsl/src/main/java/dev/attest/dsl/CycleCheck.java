@@ -2,6 +2,7 @@ package dev.attest.dsl;
 
 import dev.attest.api.Resource;
 import dev.attest.api.StoreSpec;
+import dev.attest.api.Topic;
 import dev.attest.dsl.Graph.Caller;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,7 +22,7 @@ final class CycleCheck {
         for (Caller caller : callers) {
             if (caller.kind() == Graph.CallerKind.TABLE
                     && caller.step().listSuccessors().isEmpty()
-                    && callers.stream().noneMatch(writer -> writer.writesTo(caller))) {
+                    && callers.stream().noneMatch(writer -> writesTo(writer, caller))) {
                 tableStores.addAll(caller.step().getResources());
             }
         }
@@ -33,7 +34,7 @@ final class CycleCheck {
             Deque<Caller> pending = new ArrayDeque<>(visited);
             while (!pending.isEmpty()) {
                 Caller caller = pending.removeFirst();
-                if (caller.writesTo(reader)) {
+                if (writesTo(caller, reader)) {
                     throw Graph.createError(
                             reader.step().getLabel(),
                             "is in a cycle: it feeds or shares a store with "
@@ -42,11 +43,19 @@ final class CycleCheck {
                                     + " input too");
                 }
                 callers.stream()
-                        .filter(next -> caller.writesTo(next) || sharesStore(caller, next))
+                        .filter(next -> writesTo(caller, next) || sharesStore(caller, next))
                         .filter(visited::add)
                         .forEach(pending::addLast);
             }
         }
+    }
+
+    private static boolean writesTo(Caller writer, Caller reader) {
+        Topic<?, ?> input = reader.input();
+        return input != null
+                && writer.listResources().stream()
+                        .anyMatch(resource -> resource instanceof Topic<?, ?> output
+                                && Graph.identifyTopic(output).equals(Graph.identifyTopic(input)));
     }
 
     private boolean sharesStore(Caller first, Caller second) {

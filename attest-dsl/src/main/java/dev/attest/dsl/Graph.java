@@ -1,21 +1,18 @@
 package dev.attest.dsl;
 
+import org.apache.kafka.common.serialization.Serde;
+import dev.attest.api.StoreDescription;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Resource;
-import dev.attest.api.StoreDescription;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.Topic;
-import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,9 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one {@link StreamsBuilder}, and their translation to the processor API. */
@@ -62,14 +57,6 @@ final class Graph {
             }
         }
 
-        boolean writesTo(Caller reader) {
-            Topic<?, ?> topic = reader.input();
-            return topic != null
-                    && listResources().stream()
-                            .anyMatch(resource -> resource instanceof Topic<?, ?> output
-                                    && identifyTopic(output).equals(identifyTopic(topic)));
-        }
-
         List<Resource> listResources() {
             return listSteps().stream()
                     .flatMap(each -> each.getResources().stream())
@@ -83,8 +70,7 @@ final class Graph {
     private final List<Caller> callers = new ArrayList<>();
     private final Set<String> stepNames = new HashSet<>();
     private final Map<String, StoreSpec> stores = new LinkedHashMap<>();
-    private final Map<String, StoreDescription> descriptions = new LinkedHashMap<>();
-    private final Set<Step<?, ?>> windowedSteps = new HashSet<>();
+    private final List<StoreDescription> descriptions = new ArrayList<>();
     private final Map<String, Output> outputs = new LinkedHashMap<>();
     private final Map<String, Integer> countsByOperation = new HashMap<>();
 
@@ -161,39 +147,12 @@ final class Graph {
 
     /** Records what the entries of {@code store} mean. The texts are stored, so they must be the same in every release. */
     void describeStore(StoreSpec store, String operation, Serde<?> keySerde, Serde<?> valueSerde, String layout) {
-        descriptions.put(
-                store.name(), new StoreDescription(store.name(), operation, keySerde, valueSerde, layout, null, false));
+        descriptions.add(new StoreDescription(store.name(), operation, keySerde, valueSerde, layout, null));
     }
 
     /** Records that {@code store} has the latest rows of {@code input}. */
     void describeTable(StoreSpec store, Topic<?, ?> input) {
-        descriptions.put(
-                store.name(),
-                new StoreDescription(store.name(), "", input.keySerde(), input.valueSerde(), "", input, false));
-    }
-
-    /** Declares that a record can be late for {@code step}. */
-    void addWindowedStep(Step<?, ?> step) {
-        windowedSteps.add(step);
-    }
-
-    /** Returns whether the results of the handler of the store {@code name} can reach windows or a join. */
-    private boolean feedsWindows(String name) {
-        Deque<Caller> pending = streamCallers()
-                .filter(caller -> caller.kind() == CallerKind.HANDLER
-                        && caller.step().getResources().contains(stores.get(name)))
-                .collect(Collectors.toCollection(ArrayDeque::new));
-        Set<Caller> visited = new HashSet<>(pending);
-        while (!pending.isEmpty()) {
-            Caller caller = pending.removeFirst();
-            if (!Collections.disjoint(caller.listSteps(), windowedSteps)) {
-                return true;
-            }
-            streamCallers()
-                    .filter(reader -> caller.writesTo(reader) && visited.add(reader))
-                    .forEach(pending::addLast);
-        }
-        return false;
+        descriptions.add(new StoreDescription(store.name(), "", input.keySerde(), input.valueSerde(), "", input));
     }
 
     void addOutput(String label, Topic<?, ?> topic, Partitioning partitioning) {
@@ -228,14 +187,7 @@ final class Graph {
                 builder.addStore(set);
             }
         }
-        descriptions.forEach((name, store) -> builder.describeStore(new StoreDescription(
-                name,
-                store.operation(),
-                store.keySerde(),
-                store.valueSerde(),
-                store.layout(),
-                store.tableInput(),
-                stores.get(name) instanceof WindowSpec && feedsWindows(name))));
+        descriptions.forEach(builder::describeStore);
         callers.stream()
                 .filter(caller -> caller.step().isOmitted())
                 .forEach(caller -> outputs.remove(identifyTopic(Objects.requireNonNull(caller.input()))));

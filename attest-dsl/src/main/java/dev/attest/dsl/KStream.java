@@ -333,7 +333,6 @@ public final class KStream<K, V> {
 
     /** Declares where {@code user} writes the late records of this stream. */
     LateOutput<K, V> addLateOutput(Step<?, ?> user) {
-        graph.addWindowedStep(user);
         if (lateTopic != null) {
             graph.addOutput(user.getLabel(), lateTopic, Partitioning.SAME_AS_INPUT);
             user.addBranch(new Step<K, V>("late(" + lateTopic.name() + ")")

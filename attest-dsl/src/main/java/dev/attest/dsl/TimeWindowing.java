@@ -65,11 +65,16 @@ record TimeWindowing(TimeWindows windows) implements Windowing {
                 (task, lateOutput) -> {
                     WindowStore<K, A> open = task.getWindowStore(store);
                     Sink<K, V> late = lateOutput.openSink(task);
+                    // Only the store knows which windows a migration has kept closed or open.
+                    int[] updateCount = new int[1];
                     return (key, value, timestampMs, headers) -> {
-                        open.update(
-                                key, timestampMs, () -> null, previous -> update.computeValue(key, value, previous));
-                        long firstStartMs = Math.max(0, timestampMs - sizeMs + advanceMs) / advanceMs * advanceMs;
-                        if (timestampMs < 0 || firstStartMs + sizeMs + graceMs <= task.getStreamTimeMs()) {
+                        updateCount[0] = 0;
+                        open.update(key, timestampMs, () -> null, previous -> {
+                            updateCount[0]++;
+                            return update.computeValue(key, value, previous);
+                        });
+                        long firstIndex = Math.max(0, timestampMs - sizeMs + advanceMs) / advanceMs;
+                        if (timestampMs < 0 || updateCount[0] <= timestampMs / advanceMs - firstIndex) {
                             late.accept(key, value, timestampMs, headers);
                         }
                     };

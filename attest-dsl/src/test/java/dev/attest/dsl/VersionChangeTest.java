@@ -1,5 +1,7 @@
 package dev.attest.dsl;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.ArrayList;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
@@ -188,31 +190,78 @@ class VersionChangeTest {
                 "results of a combiner");
     }
 
-    private static ApplicationBuilder defineCombinedCounts(Duration grace) {
-        return defineCounts(stream -> stream.keyBy("by-value", value -> value, STRINGS)
-                .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), grace))
-                .count("counts"));
+    /** With {@code isStaged}, combines the counts of each value, and combines those again for each 10 minutes. */
+    private static ApplicationBuilder defineRollUp(boolean isStaged, Duration grace) {
+        return defineCounts(stream -> {
+            KStream<String, String> input = isStaged ? stream.keyBy("by-value", value -> value, STRINGS) : stream;
+            KStream<String, Long> minutes = input.windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), grace))
+                    .sideOutputLateData(OTHER)
+                    .count("minutes")
+                    .toStream();
+            return (isStaged ? minutes.keyBy("all", count -> "a", STRINGS) : minutes)
+                    .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(10), ZERO))
+                    .reduce("sums", Long::sum);
+        });
     }
 
-    private static ApplicationBuilder migrateGrace(Duration former, Duration current) {
-        ApplicationBuilder builder = defineCombinedCounts(current);
-        Stream.of("counts", "counts-combiner")
-                .forEach(name -> builder.migrateWindows(
-                        WindowSpec.tumbling(name, STRINGS, Serdes.Long(), ofMinutes(1), former),
-                        WindowSpec.tumbling(name, STRINGS, Serdes.Long(), ofMinutes(1), current)));
+    private static ApplicationBuilder migrateGrace(boolean isStaged, Duration former, Duration current) {
+        ApplicationBuilder builder = defineRollUp(isStaged, current);
+        for (String suffix : isStaged ? List.of("", "-combiner") : List.of("")) {
+            builder.migrateWindows(defineWindows("minutes" + suffix, 1, former), defineWindows("minutes" + suffix, 1, current))
+                    .migrateWindows(
+                            defineWindows("sums" + suffix, 10, former.plusMillis(1)),
+                            defineWindows("sums" + suffix, 10, current.plusMillis(1)));
+        }
         return builder;
     }
 
-    @Test
-    void gracePeriodOfACombinerCanOnlyGrow() {
-        start(defineCombinedCounts(ofHours(1)));
-        IntStream.range(0, 2).forEach(task -> driver.sendToPartition(INPUT, task, "key", "a", START_MS));
-        closeWindows(START_MS + HOUR_MS / 2);
-        assertRefused(migrateGrace(ofHours(1), ofSeconds(10)), "windows 'counts-combiner' feed other windows");
+    private static WindowSpec<String, Long> defineWindows(String name, long sizeMinutes, Duration grace) {
+        return WindowSpec.tumbling(name, STRINGS, Serdes.Long(), ofMinutes(sizeMinutes), grace);
+    }
 
-        restart(migrateGrace(ofHours(1), ofHours(2)));
-        closeWindows(START_MS + 4 * HOUR_MS);
-        assertThat(readResults()).containsExactlyInAnyOrder("a=2", "end=2");
+    /** Each task has its own time at each switch. Every second switch follows before the overdue windows have closed. */
+    @ParameterizedTest
+    @CsvSource({"true, 3600 10", "false, 3600 10", "true, 3600 1800 10", "true, 3600 600 7200", "true, 10 3600 0"})
+    void windowsThatFeedEachOtherLoseNothingWhenGracePeriodsChange(boolean isStaged, String graceSeconds) {
+        List<Duration> graces = Stream.of(graceSeconds.split(" "))
+                .map(seconds -> ofSeconds(Long.parseLong(seconds)))
+                .toList();
+        start(isStaged ? defineRollUp(true, graces.get(0)).setMaxDelay(ofHours(10)) : defineRollUp(false, graces.get(0)));
+        driver.setWallClock(Instant.ofEpochMilli(START_MS + 5 * HOUR_MS));
+        int[] minutes = {0, 0};
+        for (int version = 0; version < graces.size(); version++) {
+            if (version > 0) {
+                ApplicationBuilder job = migrateGrace(isStaged, graces.get(version - 1), graces.get(version));
+                deploy(isStaged ? job.setMaxDelay(ofHours(10)) : job);
+                driver.crashAndRecover();
+            }
+            for (int task = 0; task < 2; task++) {
+                for (int count = version == 0 ? 70 + 20 * task : 3; count > 0; count--) {
+                    driver.sendToPartition(INPUT, task, isStaged ? "key" : "a", "a", START_MS + 60_000L * minutes[task]++);
+                }
+            }
+        }
+        closeWindows(START_MS + 5 * HOUR_MS);
+
+        List<String> expected = new ArrayList<>();
+        for (int start = 0; start < minutes[1]; start += 10) {
+            int first = Math.max(0, Math.min(10, minutes[0] - start));
+            int second = Math.min(10, minutes[1] - start);
+            (isStaged ? IntStream.of(first + second) : IntStream.of(first, second))
+                    .filter(count -> count > 0)
+                    .forEach(count -> expected.add("a=" + count));
+        }
+        assertThat(readResults()).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(driver.readOutput(OTHER)).isEmpty();
+    }
+
+    @Test
+    void recordOfAWindowThatStaysClosedDespiteALongerGracePeriodIsLate() {
+        start(defineRollUp(false, ZERO));
+        closeWindows(START_MS + 120_000);
+        deploy(migrateGrace(false, ZERO, ofHours(1)));
+        driver.send(INPUT, "a", "late", START_MS);
+        assertThat(driver.readOutput(OTHER)).extracting(InputRecord::getValue).containsExactly("late");
     }
 
     private static ApplicationBuilder defineLookup(String reading) {

@@ -20,9 +20,9 @@ final class SemanticsCheck {
         return Stream.<Stream<@Nullable String>>of(
                         own.tables().stream().map(table -> findTableConflict(agreed, table)),
                         agreed.stores().values().stream().map(store -> findStoreConflict(agreed, next, store)),
-                        own.lossyMigrations().stream()
-                                .filter(name -> agreed.stores().containsKey(name))
-                                .map(SemanticsCheck::describeLossyMigration))
+                        own.deferredWindows().stream()
+                                .filter(name -> agreed.semantics() == null && agreed.stores().containsKey(name))
+                                .map(SemanticsCheck::describeDeferral))
                 .flatMap(conflicts -> conflicts)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -61,10 +61,9 @@ final class SemanticsCheck {
         return semantics == null ? null : semantics.stores().get(store.name());
     }
 
-    private static String describeLossyMigration(String formerName) {
-        return ("windows '%s' feed other windows or a join, for which the results that a shorter grace period makes overdue"
-                        + " would be late. Add the steps under other names, and declare dropStore(\"%1$s\") once their"
-                        + " windows have closed")
+    private static String describeDeferral(String formerName) {
+        return ("a shorter grace period of windows '%s' and of further ones needs feature level 5, because they can feed each other."
+                        + " First run the former version with this release, until 'attest upgrade' shows that level")
                 .formatted(Retirements.getBaseName(formerName));
     }
 }

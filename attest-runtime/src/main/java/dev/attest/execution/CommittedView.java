@@ -47,7 +47,8 @@ final class CommittedView implements CommittedState {
                 declared,
                 progress,
                 name -> new ReadOnlyEntries(reader.getKeyValueStore(name)),
-                name -> true);
+                name -> true,
+(migration, storeTimeMs) -> storeTimeMs);
         stores = new TypedStores(
                 applicationId, definitions, migrations::getStore, migrations::getClosedEndMs, time, access);
     }

@@ -66,7 +66,7 @@ final class LogicalTimeOrder implements CallOrder {
         EventTimeState committed = Level3Times.loadState(parts);
         callers = new Callers(application, parts.inputs(), parts.scheduler(), committed, context);
         uses = new DeclaredUses(parts, applicationId, callers);
-        progress = new TaskProgress(callers, committed, context.progress());
+        progress = new TaskProgress(callers, committed, context.progress(), scope.getTime().getDeferrals());
         sender = new StageSender(scope.getTransaction(), progress, application.eventTime(), context);
         floors = new IdleFloors(application, callers.sources, scope.getTime(), context);
         reader = new StageReader(
@@ -119,6 +119,12 @@ final class LogicalTimeOrder implements CallOrder {
         var unused = uses.requireGraph();
         progress.beginSlice(queries);
         Slices slices = parts.slices();
+        WindowDeferrals deferrals = scope.getTime().getDeferrals();
+        if (deferrals.isPending()) {
+            deferrals.pollAgreement(queries.getWatermarks());
+            slices.setUndrainedWork(slices.hasUndrainedWork() || committedReport == null || !deferrals.isPending());
+            return !deferrals.isPending();
+        }
         boolean hasWorked = slices.runSlice(() -> reader.runStep(progress.getBufferBytes(), /* maySpill= */ false));
         callers.stages.forEach(stage -> stage.pollWatermark(queries.getWatermarks()));
         callers.all.forEach(caller -> caller.refreshHead(clock));
@@ -346,6 +352,9 @@ final class LogicalTimeOrder implements CallOrder {
 
     @Override
     public @Nullable Stall findTimeStall() {
+        if (scope.getTime().getDeferrals().isPending()) {
+            return new Stall(Stall.Cause.STAGE_PENDING, "the shorter grace periods wait until all tasks run", 0);
+        }
         OperatorGraph graph = uses.findGraph();
         Caller awaited = graph == null ? null : findAwaitedInput(graph);
         if (awaited == null) {

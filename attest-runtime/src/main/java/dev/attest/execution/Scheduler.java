@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.function.LongUnaryOperator;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
@@ -46,6 +47,7 @@ final class Scheduler {
 
         private final Supplier<Action> factory;
         private @Nullable Action action;
+        private LongUnaryOperator deferral = LongUnaryOperator.identity();
 
         private Schedule(
                 StoreSpec spec,
@@ -69,7 +71,7 @@ final class Scheduler {
         /** Returns {@link Long#MAX_VALUE} if the queue is empty. */
         long peekDueMs() {
             byte[] key = queue.peekKey();
-            return key == null ? Long.MAX_VALUE : TimePrefix.getTimeMs(key);
+            return key == null ? Long.MAX_VALUE : deferral.applyAsLong(TimePrefix.getTimeMs(key));
         }
 
         private Action getAction() {
@@ -263,11 +265,13 @@ final class Scheduler {
             scope.getLateRecords()
                     .addFactory(spec, () -> callFactory(lateFactory, "late-record handler of windows ", spec));
         }
-        return prepareHandler(spec, StoreLayout.getName(spec), -spec.grace().toMillis() - 1, () -> {
+        Schedule schedule = prepareHandler(spec, StoreLayout.getName(spec), -spec.grace().toMillis() - 1, () -> {
             TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(spec, scope.getLateRecords());
             WindowHandler<K, V> handler = callFactory(binding.factory(), "handler of windows ", spec);
             return key -> windows.closeWindow(key, handler);
         });
+        schedule.deferral = closeMs -> scope.getTime().getDeferrals().getDueMs(spec, closeMs);
+        return schedule;
     }
 
     private Schedule prepareHandler(

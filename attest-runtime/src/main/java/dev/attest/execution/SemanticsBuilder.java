@@ -46,7 +46,6 @@ final class SemanticsBuilder {
                     .forEach(tables::add);
         }
         tables.sort(Comparator.comparing(Semantics.Table::topic).thenComparing(Semantics.Table::store));
-        List<String> lossyMigrations = new ArrayList<>();
         for (StateLifecycle.Migration migration : application.lifecycle().migrations()) {
             StoreDescription current = describeStore(migration.current());
             String formerName = StoreLayout.getName(migration.former());
@@ -54,17 +53,12 @@ final class SemanticsBuilder {
             stores.put(
                     formerName,
                     createStore(current, converter == null ? current.valueSerde() : converter.formerSerde()));
-            if (current.feedsWindows()
-                    && EntryConversion.getGraceMs(migration.current())
-                            < EntryConversion.getGraceMs(migration.former())) {
-                lossyMigrations.add(formerName);
-            }
         }
         return new Semantics(
                 application.hasOrderedStages(),
                 stores,
                 List.copyOf(tables),
-                lossyMigrations.stream().sorted().toList());
+                WindowDeferrals.selectDeferred(application.lifecycle().migrations()).stream().map(migration -> StoreLayout.getName(migration.former())).sorted().toList());
     }
 
     private StoreDescription describeStore(StoreSpec spec) {
@@ -85,7 +79,7 @@ final class SemanticsBuilder {
         } else {
             serdes = List.of(((TimerSpec<?>) spec).keySerde(), Serdes.Void());
         }
-        return new StoreDescription(spec.name(), "", serdes.get(0), serdes.get(1), "", null, false);
+        return new StoreDescription(spec.name(), "", serdes.get(0), serdes.get(1), "", null);
     }
 
     private Semantics.Store createStore(StoreDescription description, Serde<?> valueSerde) {

@@ -31,6 +31,11 @@ final class StoreMigrations {
 
     private static final CommitField<Switches> FIELD = new CommitField<>(18, Switches.class);
 
+    interface SwitchListener {
+        /** Returns the time of the switch, given the store's time at the last commit before it. */
+        long onSwitch(StateLifecycle.Migration migration, long storeTimeMs);
+    }
+
     private record Move(String formerName, MigratingEntries entries) {}
 
     private final Function<String, KeyValueBuffer> stores;
@@ -40,13 +45,17 @@ final class StoreMigrations {
     private boolean hasSavedField;
     private long movedCount;
 
-    /** {@code hasStore} says whether {@code stores} has a name. */
+    /**
+     * @param hasStore says whether {@code stores} has a name
+     * @param listener receives each migration whose switch {@code progress} precedes
+     */
     StoreMigrations(
             String applicationId,
             List<StateLifecycle.Migration> migrations,
             InputProgress progress,
             Function<String, KeyValueBuffer> stores,
-            Predicate<String> hasStore) {
+            Predicate<String> hasStore,
+            SwitchListener listener) {
         this.stores = stores;
         Switches committed = progress.findField(FIELD);
         if (committed != null) {
@@ -58,7 +67,7 @@ final class StoreMigrations {
             String formerName = StoreLayout.getName(migration.former());
             if (hasStore.test(Retirements.formatFormerName(formerName))) {
                 long timeMs = switches.timesMs.computeIfAbsent(
-                        formerName, absent -> recordSwitch(migration.former(), progress));
+                        formerName, absent -> listener.onSwitch(migration, recordSwitch(migration.former(), progress)));
                 String name = StoreLayout.getName(migration.current());
                 var entries = new MigratingEntries(
                         getStore(name),
@@ -73,10 +82,10 @@ final class StoreMigrations {
 
     /** Every commit after the switch has its time, so {@code progress} is that of the last commit before it. */
     private long recordSwitch(StoreSpec former, InputProgress progress) {
-        long timeMs =
-                TaskTime.readCommitted(progress).getStoreTime(former.name()).getTimeMs();
-        if (former instanceof WindowSpec) {
-            switches.closedEndsMs.merge(former.name(), timeMs - EntryConversion.getGraceMs(former), Math::max);
+        TaskTime time = TaskTime.readCommitted(progress);
+        long timeMs = time.getStoreTime(former.name()).getTimeMs();
+        if (former instanceof WindowSpec<?, ?> windows) {
+            switches.closedEndsMs.merge(former.name(), time.getDeferrals().getClosedEndMs(windows, timeMs), Math::max);
         }
         return timeMs;
     }

@@ -23,6 +23,7 @@ final class TaskProgress {
     private record Cycle(List<Operator> operators, List<StageCaller> stages) {}
 
     private final Callers callers;
+    private final WindowDeferrals deferrals;
 
     private final Map<String, Cycle> cycles = new HashMap<>();
 
@@ -32,7 +33,8 @@ final class TaskProgress {
     private long bufferBytes;
     private long delayedCount;
 
-    TaskProgress(Callers callers, EventTimeState committed, InputProgress progress) {
+    TaskProgress(Callers callers, EventTimeState committed, InputProgress progress, WindowDeferrals deferrals) {
+        this.deferrals = deferrals;
         this.callers = callers;
         highestTime = committed.highestTime();
         lastCallTime =
@@ -104,6 +106,7 @@ final class TaskProgress {
                 cycleReports.put(stage.getTopic(), reportCycle(stage, cycle, graph, watermarks));
             }
         }
+        deferrals.addReportedTimes(promises);
         boolean hasStopped =
                 callers.all.stream().noneMatch(caller -> caller.getHead().time().isBefore(stopTime));
         return new TimeReport(

@@ -92,7 +92,12 @@ final class TaskScope implements TaskContext {
                 context.progress(),
                 context.state()::getKeyValueStore,
                 name -> definitions.stream()
-                        .anyMatch(definition -> definition.name().equals(name)));
+                        .anyMatch(definition -> definition.name().equals(name)),
+                new MigrationSwitch(application, time.getDeferrals(), context));
+        time.getDeferrals().retainWindows(StoreLayout.listNames(application));
+        if (!application.hasOrderedStages()) {
+            time.getDeferrals().pollAgreement(/* watermarks= */ null);
+        }
         lateRecords = new LateRecords(
                 context.progress(),
                 transaction,

@@ -27,6 +27,7 @@ public final class TaskTime {
     private final SortedMap<String, StoreTime> storeTimes = new TreeMap<>();
     private final @Nullable RecordTransaction transaction;
     private final SortedMap<String, EpochCorrection> corrections;
+    private final WindowDeferrals deferrals;
     private long streamTimeMs;
     private boolean isClockDisputed;
 
@@ -52,6 +53,7 @@ public final class TaskTime {
         this.transaction = transaction;
         streamTimeMs = progress.streamTimeMs();
         corrections = new TreeMap<>(EpochCorrection.readField(progress));
+        deferrals = new WindowDeferrals(progress);
         isClockDisputed = ClockDispute.isOpenIn(progress);
         pendingTimeMs = parsePendingTimeMs(progress);
 
@@ -186,11 +188,16 @@ public final class TaskTime {
         return EpochCorrection.saveField(saved, corrections, level);
     }
 
+    WindowDeferrals getDeferrals() {
+        return deferrals;
+    }
+
     StoreTime getStoreTime(String storeName) {
         return storeTimes.computeIfAbsent(storeName, StoreTime::new);
     }
 
     void saveAttributes(Map<String, String> attributes) {
+        deferrals.saveAttributes(attributes);
         if (pendingTimeMs <= streamTimeMs) {
             attributes.remove(PENDING_ATTRIBUTE_NAME);
         }

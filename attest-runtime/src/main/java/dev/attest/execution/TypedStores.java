@@ -99,6 +99,7 @@ final class TypedStores {
                 spec,
                 closedEndsMs.applyAsLong(spec),
                 time.getStoreTime(spec.name()),
+                time.getDeferrals(),
                 lateListener);
     }
 

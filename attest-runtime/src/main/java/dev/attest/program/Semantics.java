@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * What the state of an application means, beyond the names of its parts ({@code journal/definition-semantics.md}).
  *
  * @param stores how the application reads each store, under the name in its definition, and each former store that it migrates
- * @param lossyMigrations the former stores whose migration would close windows after the windows that they feed
+ * @param deferredWindows the former stores whose migration needs a time that all tasks agree on
  */
 public record Semantics(
-        boolean hasOrderedStages, SortedMap<String, Store> stores, List<Table> tables, List<String> lossyMigrations) {
+        boolean hasOrderedStages, SortedMap<String, Store> stores, List<Table> tables, List<String> deferredWindows) {
     /**
      * The meaning of one store's entries.
      *

@@ -1,5 +1,6 @@
 package dev.attest.program;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** What one execution knows of the {@link TimeReport}s of all tasks. Every change wakes the task, whose thread calls it. */
@@ -14,6 +15,11 @@ public interface Watermarks {
      */
     default LogicalTime pollWatermark(String stage, long readOffset) {
         return LogicalTime.MIN;
+    }
+
+    /** Returns the highest time that any task has reported under {@code key}, or null until all have reported one. */
+    default @Nullable LogicalTime findCommonTime(String key) {
+        return null;
     }
 
     /** Returns the largest {@link TimeReport#highestTime} of any task. */

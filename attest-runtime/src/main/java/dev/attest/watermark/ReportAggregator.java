@@ -1,5 +1,7 @@
 package dev.attest.watermark;
 
+import dev.attest.program.TimeReport;
+import org.jspecify.annotations.Nullable;
 import dev.attest.program.LogicalTime;
 import java.util.Comparator;
 import java.util.List;
@@ -54,7 +56,7 @@ final class ReportAggregator {
         if (missingTask.isEmpty()) {
             liveReports.stream()
                     .flatMap(report -> report.time().promises().keySet().stream())
-                    .forEach(stage -> stages.computeIfAbsent(stage, absent -> findLowestPromise(stage, liveReports)));
+                    .forEach(stage -> stages.computeIfAbsent(stage, absent -> TimeReport.isCommonTime(stage) ? findCommonTime(stage, liveReports) : findLowestPromise(stage, liveReports)));
             probe.raiseWatermarks(liveReports, stages);
         }
         return new GlobalTime(
@@ -70,6 +72,19 @@ final class ReportAggregator {
                         .sorted()
                         .toList(),
                 probe.getProbeId());
+    }
+
+    private static GlobalTime.@Nullable Stage findCommonTime(String key, List<TaskReport> reports) {
+        GlobalTime.Stage highest = null;
+        for (TaskReport report : reports) {
+            LogicalTime time = report.time().promises().get(key);
+            if (time == null) {
+                return null;
+            } else if (highest == null || highest.watermark().isBefore(time)) {
+                highest = new GlobalTime.Stage(time, report.task());
+            }
+        }
+        return highest;
     }
 
     /** A task whose version does not order {@code stage} promises nothing for it. */

@@ -56,6 +56,12 @@ public final class TaskWatermarks implements Watermarks, AutoCloseable {
     }
 
     @Override
+    public @Nullable LogicalTime findCommonTime(String key) {
+        GlobalTime.Stage received = getGlobalTime().stages().get(key);
+        return received == null ? null : received.watermark();
+    }
+
+    @Override
     public LogicalTime getHighestTime() {
         return getGlobalTime().highestTime();
     }
@@ -102,8 +108,8 @@ public final class TaskWatermarks implements Watermarks, AutoCloseable {
     /** Keeps the report of the commit that is being sealed, which is null without an ordered stage. */
     public void sealReport(@Nullable TimeReport report) {
         if (report != null) {
-            boolean hasPolledAllStages =
-                    partitions.keySet().containsAll(report.promises().keySet());
+            boolean hasPolledAllStages = report.promises().keySet().stream()
+                    .allMatch(key -> partitions.containsKey(key) || TimeReport.isCommonTime(key));
             long probeId = hasPolledAllStages ? findProbeId(GlobalTime.NO_PROBE) : GlobalTime.NO_PROBE;
             sealedReport = new TaskReport(task, claimOffset, executionId, probeId, report);
         }

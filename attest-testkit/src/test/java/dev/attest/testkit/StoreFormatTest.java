@@ -1,5 +1,11 @@
 package dev.attest.testkit;
 
+import java.time.Duration;
+import java.util.function.Function;
+import dev.attest.api.Topic;
+import dev.attest.api.InputMode;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.attest.testkit.Fixtures.INPUT;
 import static dev.attest.testkit.Fixtures.OUTPUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +96,33 @@ class StoreFormatTest {
         driver.crashAndRecover();
         IntStream.range(0, 20).forEach(round -> driver.processInput());
         assertThat(deployAndSend(driver, countLongs(LONGS))).containsExactly("3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNTIMED, 0", "UNTIMED, 1000", "MERGED, -1"})
+    void addedTimeToLiveKeepsEntriesThatStreamTimeDoesNotCover(InputMode mode, long otherTimestampMs) {
+        Topic<String, String> other = Fixtures.createTopic("other");
+        Function<KeyValueSpec<String, String>, ApplicationBuilder> versions = spec -> Application.builder()
+                .addOutput(OUTPUT)
+                .addStore(spec)
+                .addInput(other, task -> record -> {})
+                .addInput(INPUT, mode, task -> record -> {
+                    task.getOutput(OUTPUT).emit("key", "" + task.getKeyValueStore(spec).get(record.getKey()));
+                    task.getKeyValueStore(spec).put(record.getKey(), "seen");
+                });
+        long nowMs = TestDriver.START_TIME.toEpochMilli();
+        TestDriver driver = new TestDriver(versions.apply(Fixtures.TABLE).build());
+        driver.send(other, "", "", otherTimestampMs > 0 ? nowMs / 2 : -1);
+        List.of("a", "b").forEach(key -> driver.send(INPUT, key, "", otherTimestampMs < 0 ? -1 : nowMs));
+        driver.processInput();
+
+        var current = Fixtures.TABLE.withTimeToLive(Duration.ofDays(30));
+        driver.crashAndUpgrade(versions.apply(current).migrateStore(Fixtures.TABLE, current).build());
+        List.of("a", "b").forEach(key -> driver.send(INPUT, key, "", nowMs));
+        driver.send(INPUT, "a", "", nowMs);
+        assertThat(driver.readOutput(OUTPUT))
+                .extracting(InputRecord::getValue)
+                .containsExactly("null", "null", "seen", "seen", "seen");
     }
 
     @Test
