@@ -1,12 +1,11 @@
 package dev.attest.dsl;
 
-import org.apache.kafka.common.serialization.Serde;
-import dev.attest.api.StoreDescription;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Resource;
+import dev.attest.api.StoreDescription;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one {@link StreamsBuilder}, and their translation to the processor API. */

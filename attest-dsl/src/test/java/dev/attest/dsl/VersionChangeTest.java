@@ -1,7 +1,5 @@
 package dev.attest.dsl;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
@@ -17,6 +15,7 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.testkit.TestDriver;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +25,7 @@ import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new version of a job gives exact results, or is refused with a way on that works. */
@@ -207,7 +207,8 @@ class VersionChangeTest {
     private static ApplicationBuilder migrateGrace(boolean isStaged, Duration former, Duration current) {
         ApplicationBuilder builder = defineRollUp(isStaged, current);
         for (String suffix : isStaged ? List.of("", "-combiner") : List.of("")) {
-            builder.migrateWindows(defineWindows("minutes" + suffix, 1, former), defineWindows("minutes" + suffix, 1, current))
+            builder.migrateWindows(
+                            defineWindows("minutes" + suffix, 1, former), defineWindows("minutes" + suffix, 1, current))
                     .migrateWindows(
                             defineWindows("sums" + suffix, 10, former.plusMillis(1)),
                             defineWindows("sums" + suffix, 10, current.plusMillis(1)));
@@ -226,7 +227,10 @@ class VersionChangeTest {
         List<Duration> graces = Stream.of(graceSeconds.split(" "))
                 .map(seconds -> ofSeconds(Long.parseLong(seconds)))
                 .toList();
-        start(isStaged ? defineRollUp(true, graces.get(0)).setMaxDelay(ofHours(10)) : defineRollUp(false, graces.get(0)));
+        start(
+                isStaged
+                        ? defineRollUp(true, graces.get(0)).setMaxDelay(ofHours(10))
+                        : defineRollUp(false, graces.get(0)));
         driver.setWallClock(Instant.ofEpochMilli(START_MS + 5 * HOUR_MS));
         int[] minutes = {0, 0};
         for (int version = 0; version < graces.size(); version++) {
@@ -237,7 +241,8 @@ class VersionChangeTest {
             }
             for (int task = 0; task < 2; task++) {
                 for (int count = version == 0 ? 70 + 20 * task : 3; count > 0; count--) {
-                    driver.sendToPartition(INPUT, task, isStaged ? "key" : "a", "a", START_MS + 60_000L * minutes[task]++);
+                    driver.sendToPartition(
+                            INPUT, task, isStaged ? "key" : "a", "a", START_MS + 60_000L * minutes[task]++);
                 }
             }
         }
@@ -262,6 +267,25 @@ class VersionChangeTest {
         deploy(migrateGrace(false, ZERO, ofHours(1)));
         driver.send(INPUT, "a", "late", START_MS);
         assertThat(driver.readOutput(OTHER)).extracting(InputRecord::getValue).containsExactly("late");
+    }
+
+    @Test
+    void addedStreamThatBringsTheFirstStageKeepsItsHistory() {
+        start(defineRunningCount());
+        closeWindows(START_MS + HOUR_MS);
+        assertThat(readResults()).hasSize(2);
+
+        restart(defineJob(job -> {
+            var unused = job.stream(INPUT).count("visits");
+            job.stream(OTHER, record -> Long.parseLong(record.requireValue()))
+                    .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO))
+                    .count("history")
+                    .toStream((key, window, count) -> key + "=" + count)
+                    .to(OUTPUT);
+        }));
+        driver.send(OTHER, "a", "" + START_MS, START_MS);
+        driver.send(OTHER, "a", "" + (START_MS + 2 * HOUR_MS), START_MS);
+        assertThat(readResults()).containsExactly("a=1");
     }
 
     private static ApplicationBuilder defineLookup(String reading) {

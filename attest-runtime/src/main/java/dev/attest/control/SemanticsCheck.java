@@ -3,6 +3,7 @@ package dev.attest.control;
 import dev.attest.program.Retirements;
 import dev.attest.program.Semantics;
 import dev.attest.store.StoreDefinition;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,8 @@ final class SemanticsCheck {
                         own.tables().stream().map(table -> findTableConflict(agreed, table)),
                         agreed.stores().values().stream().map(store -> findStoreConflict(agreed, next, store)),
                         own.deferredWindows().stream()
-                                .filter(name -> agreed.semantics() == null && agreed.stores().containsKey(name))
+                                .filter(name -> agreed.semantics() == null
+                                        && agreed.stores().containsKey(name))
                                 .map(SemanticsCheck::describeDeferral))
                 .flatMap(conflicts -> conflicts)
                 .filter(Objects::nonNull)
@@ -29,7 +31,10 @@ final class SemanticsCheck {
                 .orElse(null);
     }
 
-    /** An input continues at its position, so a store that has not had its earlier rows would never get them. */
+    /**
+     * An input continues at its position, so a store that has not had its earlier rows would never get them. Tasks rewind only a table that
+     * moves to a new store, because the rollback to any other processor would repeat its records.
+     */
     private static @Nullable String findTableConflict(Definition agreed, Semantics.Table table) {
         Semantics recorded = agreed.semantics();
         if (!agreed.isInput(table.topic())
@@ -38,9 +43,14 @@ final class SemanticsCheck {
         }
         boolean hasStore =
                 agreed.stores().keySet().stream().map(Retirements::getBaseName).anyMatch(table.store()::equals);
-        boolean wasOtherTable = recorded != null
-                && recorded.tables().stream().anyMatch(former -> former.topic().equals(table.topic()));
-        return hasStore && !wasOtherTable
+        List<Semantics.Distribution> distributions = Stream.ofNullable(recorded)
+                .flatMap(semantics -> semantics.tables().stream())
+                .filter(former -> former.topic().equals(table.topic()))
+                .map(Semantics.Table::distribution)
+                .toList();
+        boolean isReloaded = table.distribution() == Semantics.Distribution.SAME_PARTITION
+                && distributions.equals(List.of(table.distribution()));
+        return (hasStore ? distributions.isEmpty() : isReloaded)
                 ? null
                 : ("it has read topic %s in another way, so this worker's table '%s' would lack the earlier rows. First deploy"
                                 + " a version that drops that topic and any store of its rows, and then add the table")

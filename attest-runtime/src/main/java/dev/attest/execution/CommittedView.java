@@ -48,7 +48,7 @@ final class CommittedView implements CommittedState {
                 progress,
                 name -> new ReadOnlyEntries(reader.getKeyValueStore(name)),
                 name -> true,
-(migration, storeTimeMs) -> storeTimeMs);
+                (migration, storeTimeMs) -> storeTimeMs);
         stores = new TypedStores(
                 applicationId, definitions, migrations::getStore, migrations::getClosedEndMs, time, access);
     }

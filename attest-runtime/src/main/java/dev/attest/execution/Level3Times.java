@@ -92,6 +92,11 @@ final class Level3Times {
                 lastKeys.merge(EventTimeState.nameStore(table.name()), key, OrderKey::max);
             }
         }
+        // As in a job that had ordered stages before, they start at the time of their operator's other callers.
+        List.of(progress.attributes()
+                        .getOrDefault(EventTimeState.ADDED_NODES_ATTRIBUTE, "")
+                        .split(",", -1))
+                .forEach(lastKeys::remove);
         long highestMs = Math.max(getTimeMs(0), TaskTime.parsePendingTimeMs(progress));
         return new EventTimeState(
                 lastKeys, Map.of(), stages, createKey(highestMs, 0).time());

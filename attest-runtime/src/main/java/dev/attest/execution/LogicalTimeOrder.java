@@ -66,7 +66,8 @@ final class LogicalTimeOrder implements CallOrder {
         EventTimeState committed = Level3Times.loadState(parts);
         callers = new Callers(application, parts.inputs(), parts.scheduler(), committed, context);
         uses = new DeclaredUses(parts, applicationId, callers);
-        progress = new TaskProgress(callers, committed, context.progress(), scope.getTime().getDeferrals());
+        progress = new TaskProgress(
+                callers, committed, context.progress(), scope.getTime().getDeferrals());
         sender = new StageSender(scope.getTransaction(), progress, application.eventTime(), context);
         floors = new IdleFloors(application, callers.sources, scope.getTime(), context);
         reader = new StageReader(

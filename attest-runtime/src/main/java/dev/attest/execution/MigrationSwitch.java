@@ -37,7 +37,8 @@ record MigrationSwitch(Application application, WindowDeferrals deferrals, Execu
                     List<Resource> uses = application.eventTime().inputUses().get(input.topic());
                     return uses == null
                             || uses.stream()
-                                    .anyMatch(used -> used instanceof StoreSpec store && store.name().equals(storeName));
+                                    .anyMatch(used -> used instanceof StoreSpec store
+                                            && store.name().equals(storeName));
                 });
     }
 

@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import java.util.function.LongUnaryOperator;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.api.Application;
 import dev.attest.api.KeyValueSpec;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -265,11 +265,12 @@ final class Scheduler {
             scope.getLateRecords()
                     .addFactory(spec, () -> callFactory(lateFactory, "late-record handler of windows ", spec));
         }
-        Schedule schedule = prepareHandler(spec, StoreLayout.getName(spec), -spec.grace().toMillis() - 1, () -> {
-            TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(spec, scope.getLateRecords());
-            WindowHandler<K, V> handler = callFactory(binding.factory(), "handler of windows ", spec);
-            return key -> windows.closeWindow(key, handler);
-        });
+        Schedule schedule =
+                prepareHandler(spec, StoreLayout.getName(spec), -spec.grace().toMillis() - 1, () -> {
+                    TypedWindowStore<K, V> windows = scope.getStores().openWindowStore(spec, scope.getLateRecords());
+                    WindowHandler<K, V> handler = callFactory(binding.factory(), "handler of windows ", spec);
+                    return key -> windows.closeWindow(key, handler);
+                });
         schedule.deferral = closeMs -> scope.getTime().getDeferrals().getDueMs(spec, closeMs);
         return schedule;
     }

@@ -58,7 +58,10 @@ final class SemanticsBuilder {
                 application.hasOrderedStages(),
                 stores,
                 List.copyOf(tables),
-                WindowDeferrals.selectDeferred(application.lifecycle().migrations()).stream().map(migration -> StoreLayout.getName(migration.former())).sorted().toList());
+                WindowDeferrals.selectDeferred(application.lifecycle().migrations()).stream()
+                        .map(migration -> StoreLayout.getName(migration.former()))
+                        .sorted()
+                        .toList());
     }
 
     private StoreDescription describeStore(StoreSpec spec) {

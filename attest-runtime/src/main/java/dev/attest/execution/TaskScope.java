@@ -94,7 +94,7 @@ final class TaskScope implements TaskContext {
                 name -> definitions.stream()
                         .anyMatch(definition -> definition.name().equals(name)),
                 new MigrationSwitch(application, time.getDeferrals(), context));
-        time.getDeferrals().retainWindows(StoreLayout.listNames(application));
+        time.retainStores(StoreLayout.listNames(application));
         if (!application.hasOrderedStages()) {
             time.getDeferrals().pollAgreement(/* watermarks= */ null);
         }

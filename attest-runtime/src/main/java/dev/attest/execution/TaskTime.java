@@ -188,6 +188,12 @@ public final class TaskTime {
         return EpochCorrection.saveField(saved, corrections, level);
     }
 
+    /** Forgets the own times of all other stores, because one that returns starts empty. */
+    void retainStores(List<String> names) {
+        storeTimes.keySet().retainAll(names);
+        deferrals.retainWindows(names);
+    }
+
     WindowDeferrals getDeferrals() {
         return deferrals;
     }
@@ -198,6 +204,7 @@ public final class TaskTime {
 
     void saveAttributes(Map<String, String> attributes) {
         deferrals.saveAttributes(attributes);
+        attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX));
         if (pendingTimeMs <= streamTimeMs) {
             attributes.remove(PENDING_ATTRIBUTE_NAME);
         }

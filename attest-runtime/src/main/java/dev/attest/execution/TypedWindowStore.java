@@ -63,7 +63,9 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
         long minStartMs = Math.max(sizeMs - 1, timestampMs) - sizeMs + 1;
         long startMs = lastStartMs;
         for (long timeMs = time.getTimeMs();
-                startMs >= minStartMs && deferrals.getDueMs(spec, getCloseMs(startMs)) > timeMs && startMs + sizeMs > closedEndMs;
+                startMs >= minStartMs
+                        && deferrals.getDueMs(spec, getCloseMs(startMs)) > timeMs
+                        && startMs + sizeMs > closedEndMs;
                 startMs -= advanceMs) {
             byte[] queueKey = TimePrefix.prepend(getCloseMs(startMs), keyBytes);
             V value = readValue(queueKey);

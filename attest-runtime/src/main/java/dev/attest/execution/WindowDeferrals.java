@@ -21,10 +21,10 @@ final class WindowDeferrals {
     private static final String ATTRIBUTE_PREFIX = "deferral:";
 
     /**
-     * @param id the {@code timeMs} of the previous deferral of these windows, or 0
+     * @param key that of the common time, or empty once a later migration has ended the need for it
      * @param timeMs follows every call and promise of the former version: of all tasks if {@code isAgreed}, and otherwise of this one
      */
-    private record Deferral(long id, long formerGraceMs, long graceMs, long timeMs, boolean isAgreed) {
+    private record Deferral(String key, long formerGraceMs, long graceMs, long timeMs, boolean isAgreed) {
         long getReleaseMs() {
             return isAgreed ? timeMs + graceMs : Long.MAX_VALUE;
         }
@@ -39,7 +39,7 @@ final class WindowDeferrals {
                 deferrals.put(
                         name.substring(ATTRIBUTE_PREFIX.length()),
                         new Deferral(
-                                Long.parseLong(fields[0]),
+                                fields[0],
                                 Long.parseLong(fields[1]),
                                 Long.parseLong(fields[2]),
                                 Long.parseLong(fields[3]),
@@ -54,7 +54,11 @@ final class WindowDeferrals {
                 .filter(migration -> EntryConversion.getGraceMs(migration.current())
                         < EntryConversion.getGraceMs(migration.former()))
                 .toList();
-        return shortening.stream().map(migration -> migration.current().name()).distinct().count() > 1
+        return shortening.stream()
+                                .map(migration -> migration.current().name())
+                                .distinct()
+                                .count()
+                        > 1
                 ? shortening
                 : List.of();
     }
@@ -62,19 +66,27 @@ final class WindowDeferrals {
     /** Follows the switch of {@code migration}, before which the task has committed {@code progress}. */
     void recordSwitch(StateLifecycle.Migration migration, boolean isDeferred, InputProgress progress) {
         String name = migration.current().name();
-        Deferral previous = deferrals.getOrDefault(name, new Deferral(0, 0, 0, 0, true));
+        Deferral previous = deferrals.getOrDefault(name, new Deferral("", 0, 0, 0, true));
         if (isDeferred) {
             EventTimeState state = EventTimeState.findInProgress(progress);
             deferrals.put(
                     name,
                     new Deferral(
-                            previous.isAgreed ? previous.timeMs : previous.id,
+                            TimeReport.COMMON_TIME_PREFIX + StoreLayout.getName(migration.current()),
                             Math.max(previous.formerGraceMs, EntryConversion.getGraceMs(migration.former())),
                             EntryConversion.getGraceMs(migration.current()),
-                            1 + Math.max(progress.streamTimeMs(), state == null ? 0 : state.highestTime().ms()),
+                            1
+                                    + Math.max(
+                                            progress.streamTimeMs(),
+                                            state == null
+                                                    ? 0
+                                                    : state.highestTime().ms()),
                             false));
-        } else if (!previous.isAgreed) {
-            deferrals.remove(name);
+        } else {
+            deferrals.computeIfPresent(
+                    name,
+                    (present, own) ->
+                            own.isAgreed ? new Deferral("", own.formerGraceMs, own.graceMs, own.timeMs, true) : null);
         }
     }
 
@@ -85,7 +97,9 @@ final class WindowDeferrals {
                 ? closeMs
                 : Math.min(
                         deferral.getReleaseMs(),
-                        closeMs + Math.max(0, deferral.formerGraceMs - spec.grace().toMillis()));
+                        closeMs
+                                + Math.max(
+                                        0, deferral.formerGraceMs - spec.grace().toMillis()));
     }
 
     /** Returns the latest end of the windows of {@code spec} that have closed by {@code timeMs}. */
@@ -103,29 +117,26 @@ final class WindowDeferrals {
     /** Adopts the highest time of all tasks. {@code watermarks} is null without ordered stages, where no result reaches another task. */
     void pollAgreement(@Nullable Watermarks watermarks) {
         deferrals.replaceAll((name, own) -> {
-            LogicalTime time = watermarks == null
-                    ? LogicalTime.fromTimestamp(own.timeMs)
-                    : watermarks.findCommonTime(formatKey(name, own));
+            LogicalTime time =
+                    watermarks == null ? LogicalTime.fromTimestamp(own.timeMs) : watermarks.findCommonTime(own.key);
             return own.isAgreed || time == null
                     ? own
-                    : new Deferral(own.id, own.formerGraceMs, own.graceMs, time.ms(), true);
+                    : new Deferral(own.key, own.formerGraceMs, own.graceMs, time.ms(), true);
         });
     }
 
     /** Another task can need these at any later time. The agreed time is their maximum, so reporting it changes nothing. */
     void addReportedTimes(Map<String, LogicalTime> promises) {
-        deferrals.forEach((name, own) -> promises.put(formatKey(name, own), LogicalTime.fromTimestamp(own.timeMs)));
-    }
-
-    private static String formatKey(String name, Deferral deferral) {
-        return TimeReport.COMMON_TIME_PREFIX + name + ":" + deferral.id;
+        deferrals.values().stream()
+                .filter(own -> !own.key.isEmpty())
+                .forEach(own -> promises.put(own.key, LogicalTime.fromTimestamp(own.timeMs)));
     }
 
     void saveAttributes(Map<String, String> attributes) {
         attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX));
         deferrals.forEach((name, own) -> attributes.put(
                 ATTRIBUTE_PREFIX + name,
-                own.id + ";" + own.formerGraceMs + ";" + own.graceMs + ";" + own.timeMs + ";" + own.isAgreed));
+                own.key + ";" + own.formerGraceMs + ";" + own.graceMs + ";" + own.timeMs + ";" + own.isAgreed));
     }
 
     /** Forgets the windows that the application no longer has. */

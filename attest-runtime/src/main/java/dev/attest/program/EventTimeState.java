@@ -26,6 +26,9 @@ public record EventTimeState(
         LogicalTime highestTime) {
     public static final String ATTRIBUTE_NAME = "event-time";
 
+    /** Lists, with commas, the nodes that the first version with ordered stages has added, until that version has committed its times. */
+    public static final String ADDED_NODES_ATTRIBUTE = "stage-added-nodes";
+
     private static final String STORE_PREFIX = "store ";
 
     public EventTimeState(
@@ -74,6 +77,14 @@ public record EventTimeState(
 
     public void saveAttribute(Map<String, String> attributes) {
         attributes.put(ATTRIBUTE_NAME, Base64.getEncoder().encodeToString(CodecHolder.CODEC.encode(this)));
+    }
+
+    /** Returns this state without the times of the source {@code topic}, which is read from its start again. */
+    public EventTimeState removeSource(String topic) {
+        EventTimeState copy = new EventTimeState(new TreeMap<>(lastKeys), new TreeMap<>(sources), stages, highestTime);
+        copy.lastKeys.remove(nameTopic(topic));
+        copy.sources.remove(topic);
+        return copy;
     }
 
     /** Returns whether records of the stage {@code topic} have waited in memory. */

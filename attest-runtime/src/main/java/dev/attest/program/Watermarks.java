@@ -1,7 +1,7 @@
 package dev.attest.program;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one execution knows of the {@link TimeReport}s of all tasks. Every change wakes the task, whose thread calls it. */
 public interface Watermarks {

@@ -1,11 +1,9 @@
 package dev.attest.task;
 
 import dev.attest.control.Agreement;
-import dev.attest.log.InputNames;
 import dev.attest.program.Program;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
-import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.KeyValueReader;
@@ -55,19 +53,9 @@ final class AgreedStores {
                 store.openWriteBuffer(List.copyOf(stores.values())), name -> storedNames.getOrDefault(name, name));
     }
 
-    /**
-     * Returns the progress of {@code last} without the position of each table that was added since, with its store. Such a position is
-     * from before a rollback, and the table's store is empty again.
-     */
+    /** Returns the progress of {@code last}, adapted to the definitions that were agreed since. */
     static InputProgress rewindAddedTables(CommitHeader last, Program program, Agreement agreement) {
-        SortedMap<String, InputPosition> positions =
-                new TreeMap<>(last.progress().positions());
-        positions
-                .keySet()
-                .removeIf(name -> agreement.isInputAddedAfter(InputNames.getTopic(name), last)
-                        && program.listTableStores(InputNames.getTopic(name)).stream()
-                                .anyMatch(store -> agreement.isStoreAddedAfter(store, last)));
-        return last.progress().withPositions(positions);
+        return new AddedParts(last, program, agreement).adaptProgress();
     }
 
     static StateReader readCommitted(TaskStore store, Agreement agreement) {

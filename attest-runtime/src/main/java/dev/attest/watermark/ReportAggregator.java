@@ -1,8 +1,7 @@
 package dev.attest.watermark;
 
-import dev.attest.program.TimeReport;
-import org.jspecify.annotations.Nullable;
 import dev.attest.program.LogicalTime;
+import dev.attest.program.TimeReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the {@link GlobalTime} from the tasks' reports, which can arrive in any order. It does no I/O. */
 final class ReportAggregator {
@@ -56,7 +56,11 @@ final class ReportAggregator {
         if (missingTask.isEmpty()) {
             liveReports.stream()
                     .flatMap(report -> report.time().promises().keySet().stream())
-                    .forEach(stage -> stages.computeIfAbsent(stage, absent -> TimeReport.isCommonTime(stage) ? findCommonTime(stage, liveReports) : findLowestPromise(stage, liveReports)));
+                    .forEach(stage -> stages.computeIfAbsent(
+                            stage,
+                            absent -> TimeReport.isCommonTime(stage)
+                                    ? findCommonTime(stage, liveReports)
+                                    : findLowestPromise(stage, liveReports)));
             probe.raiseWatermarks(liveReports, stages);
         }
         return new GlobalTime(

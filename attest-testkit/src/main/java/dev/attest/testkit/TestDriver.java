@@ -5,6 +5,8 @@ import dev.attest.api.CommittedState;
 import dev.attest.api.InputRecord;
 import dev.attest.api.Topic;
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
 import dev.attest.execution.ApplicationProgram;
 import dev.attest.log.ProducerRecords;
 import dev.attest.runtime.Clock;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
@@ -198,6 +201,7 @@ public final class TestDriver {
     public void crashAndRebuild() {
         crashWorker();
         disk = new SimulatedDisk(scheduler.getRandom().nextLong());
+        removeWorkers();
         worker = startWorker();
     }
 
@@ -221,6 +225,16 @@ public final class TestDriver {
             return IDLE_QUIET_PERIOD_MS + stageCount * STAGE_QUIET_PERIOD_MS;
         }
         return QUIET_PERIOD_MS + stageCount * STAGE_QUIET_PERIOD_MS;
+    }
+
+    /** Does what {@code attest upgrade remove --absent} does. The former disk would otherwise hold back every drop and rollback. */
+    private void removeWorkers() {
+        TopicPartition control = program.getTopics().getControl();
+        for (var record : cluster.getPartition(control).readCommitted(0)) {
+            if (record.value() != null && ControlCodec.decodeValue(record.value()) instanceof ControlRecord.Member) {
+                cluster.append(new ProducerRecord<>(control.topic(), control.partition(), record.key(), null));
+            }
+        }
     }
 
     private void crashWorker() {
