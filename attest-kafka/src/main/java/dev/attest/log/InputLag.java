@@ -16,7 +16,7 @@ public final class InputLag {
         for (TopicPartition input : inputs) {
             long offset = processedOffset.applyAsLong(input);
             total = total.thenCombine(
-                    log.getOffsets(input),
+                    log.getReportedOffsets(input),
                     (sum, range) -> sum + Math.max(0, range.end() - Math.max(range.start(), offset)));
         }
         return total;

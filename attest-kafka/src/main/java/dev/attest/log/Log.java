@@ -82,8 +82,13 @@ public interface Log extends AutoCloseable {
         return false;
     }
 
-    /** Returns the log start offset and the high watermark. Concurrent calls are batched. */
+    /** Returns the log start offset and the high watermark, never those of a deposed leader. Concurrent calls are batched. */
     CompletableFuture<OffsetRange> getOffsets(TopicPartition partition);
+
+    /** Like {@link #getOffsets}, but asks only the leader, which can be a deposed one. */
+    default CompletableFuture<OffsetRange> getReportedOffsets(TopicPartition partition) {
+        return getOffsets(partition);
+    }
 
     /**
      * Returns a lower bound of the offset of the first committed record whose timestamp is at least {@code timestampMs}.
@@ -195,7 +200,7 @@ public interface Log extends AutoCloseable {
      */
     CompletableFuture<Boolean> isForgottenProducer(long producerId);
 
-    /** Returns the producer that holds the last stable offset, as the leader reports it. The report can be unreplicated or stale. */
+    /** Returns the producer that holds the last stable offset, as the leader reports it. The report can be unreplicated. */
     CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(TopicPartition partition);
 
     /** Returns the IDs of the producers that have written to {@code partition}, as far as its leader remembers them. */

@@ -148,7 +148,7 @@ public final class PartitionMonitor {
 
     private CompletableFuture<State> fetchStateFrom(TopicPartition partition, int epoch) {
         return log.getReportedStableOffset(partition)
-                .thenCompose(stableOffset -> log.getOffsets(partition)
+                .thenCompose(stableOffset -> log.getReportedOffsets(partition)
                         .thenCompose(offsets -> log.findLeaderChanges(partition, Integer.MAX_VALUE, -1)
                                 .thenCompose(after -> after.currentEpoch() == epoch
                                         ? completedFuture(new State(

@@ -204,7 +204,7 @@ final class BrokerProbe {
         // If the leaders are old, another broker can answer for the partition, so the broker must also answer itself.
         partitionsByLeader.forEach((id, partition) -> probes.merge(
                 id,
-                () -> context.log().getOffsets(partition),
+                () -> context.log().getReportedOffsets(partition),
                 (direct, lookup) ->
                         areLeadersNew ? lookup : () -> CompletableFuture.allOf(direct.get(), lookup.get())));
         brokers.keySet().retainAll(probes.keySet());

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents one real broker as a cluster of three, with leaders, addresses, authentication and faults of its own. The real
@@ -66,6 +67,12 @@ final class VirtualCluster implements AutoCloseable {
     volatile int resolutionShift;
     /** The metadata of the brokers that no longer receive updates. */
     final Map<Integer, View> staleViews = new ConcurrentHashMap<>();
+    /** Replaces every broker's view in metadata responses, as for a client whose sources of metadata are all stale. */
+    volatile @Nullable View metadataView;
+    /** What a deposed leader answers to a fetch. */
+    volatile Errors deposedFetchError = Errors.NONE;
+    /** Whether a deposed coordinator is unable to complete the previous transaction. */
+    volatile boolean hasIncompleteTransaction;
     /** Reports every transaction as committed, like a deposed coordinator that has missed the start of the next one. */
     volatile int staleCoordinatorId = NO_BROKER;
     /** Gives the transaction log no leader, so that no broker lists a transactional ID. */

@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -102,7 +103,9 @@ final class VirtualConnection {
                 && header.apiKey() != ApiKeys.LIST_OFFSETS
                 && checkRoute(request, cluster.view) != Errors.NONE) {
             // A deposed leader waits for followers that have left it.
-            return null;
+            return cluster.hasIncompleteTransaction && header.apiKey() == ApiKeys.ADD_PARTITIONS_TO_TXN
+                    ? request.getErrorResponse(Errors.CONCURRENT_TRANSACTIONS.exception())
+                    : null;
         }
         VirtualCluster.Treatment treatment = cluster.treatments.apply(header.apiKey());
         removeLeaderEpochs(request);
@@ -189,7 +192,9 @@ final class VirtualConnection {
     }
 
     private void translateResponse(AbstractResponse response, VirtualCluster.Treatment treatment) {
-        View view = getLocalView();
+        View view = response instanceof MetadataResponse
+                ? Objects.requireNonNullElse(cluster.metadataView, getLocalView())
+                : getLocalView();
         response.maybeSetThrottleTimeMs(treatment.throttleMs());
         if (response instanceof MetadataResponse metadata) {
             metadata.data().setControllerId(view.liveIds().get(0)).brokers().clear();
@@ -289,7 +294,7 @@ final class VirtualConnection {
                 if (error != Errors.NONE) {
                     data.setErrorCode(error.code()).setRecords(MemoryRecords.EMPTY);
                 } else if (cluster.view.getLeader(data.partitionIndex()) != brokerId) {
-                    data.setRecords(MemoryRecords.EMPTY);
+                    data.setErrorCode(cluster.deposedFetchError.code()).setRecords(MemoryRecords.EMPTY);
                 }
             }
         }

@@ -234,13 +234,14 @@ final class ModelWorker extends Loop {
     private Log createProbedLog() {
         return (Log) Proxy.newProxyInstance(
                 Log.class.getClassLoader(), new Class<?>[] {Log.class}, (proxy, method, arguments) -> {
-                    if (method.getName().equals("getOffsets")
+                    boolean isOffsetLookup = method.getName().matches("get(Reported)?Offsets");
+                    if (isOffsetLookup
                             && arguments[0] instanceof TopicPartition partition
                             && partition.topic().equals(ModelApplication.TOPICS.getChangelog())
                             && cutTimesMs.containsKey(application.getLeader(partition.partition()))) {
                         return CompletableFuture.failedFuture(new LogException("unreachable", null));
                     }
-                    application.offsetLookupCount += method.getName().equals("getOffsets") ? 1 : 0;
+                    application.offsetLookupCount += isOffsetLookup ? 1 : 0;
                     return switch (method.getName()) {
                         case "describeTopics" ->
                             ((CompletableFuture<?>) method.invoke(log, arguments))

@@ -200,6 +200,14 @@ final class ClusterInspector {
         });
     }
 
+    /** Gives 1, which is a lower bound, if the settings of {@code topic} cannot be read. */
+    CompletableFuture<Integer> fetchMinInSyncCount(String topic) {
+        return getSettings(List.of(topic))
+                .thenApply(settings -> Integer.valueOf(
+                        settings.getOrDefault(topic, Map.of()).getOrDefault("min.insync.replicas", "1")))
+                .exceptionally(failure -> 1);
+    }
+
     private CompletableFuture<MetadataResponse> getMetadata(List<String> names) {
         return loop.call(
                 Route.ANY_BROKER,

@@ -21,6 +21,7 @@ import dev.attest.log.fence.SessionFencer;
 import dev.attest.log.fence.TransactionCompletion;
 import dev.attest.log.fence.TransactionCoordinator;
 import dev.attest.log.kafka.fetch.BatchLookup;
+import dev.attest.log.kafka.fetch.LeaderChecks;
 import dev.attest.log.kafka.marker.CommitMarkerSearch;
 import dev.attest.log.kafka.marker.MarkerGuard;
 import dev.attest.log.kafka.marker.MarkerWriter;
@@ -83,6 +84,8 @@ public final class KafkaLog implements Log {
     private final CoordinatorClocks clocks;
     private final FenceWarmUp fenceWarmUp;
     private final ClusterInspector inspector;
+    private final LeaderConfirmation leaders;
+    private final LeaderChecks leaderChecks;
     private final BrokerSurvey brokerSurvey;
     private final PartitionCountCheck partitionCounts;
     private final OffsetPublisher offsetPublisher;
@@ -94,7 +97,7 @@ public final class KafkaLog implements Log {
     private @Nullable RequestLoop appendLoop;
 
     private final Map<String, Integer> maxMessageBytes = new ConcurrentHashMap<>();
-    private final Map<String, Integer> minInSyncCounts = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<Integer>> minInSyncCounts = new ConcurrentHashMap<>();
     private final Map<Long, CompletableFuture<List<String>>> pendingIdLookups = new ConcurrentHashMap<>();
     private final Set<Client> children = ConcurrentHashMap.newKeySet();
     private boolean isClosed;
@@ -102,7 +105,7 @@ public final class KafkaLog implements Log {
     /** Set once a check finds a broker that can skip markers. */
     private volatile @Nullable MarkerGuard markerGuard;
 
-    private KafkaLog(KafkaConfig config, Topics topics) {
+    private KafkaLog(KafkaConfig config, Topics topics, boolean isTool) {
         this.config = config;
         this.topics = topics;
         settings = new ClientSettings(config);
@@ -123,6 +126,10 @@ public final class KafkaLog implements Log {
                 requests, BACKGROUND_CONNECTION, () -> topics.getTransactionalId(UUID.randomUUID()) + "-clock-");
         fenceWarmUp = new FenceWarmUp(coordinators, requests);
         inspector = new ClusterInspector(requests);
+        leaders = new LeaderConfirmation(
+                requests, topic -> minInSyncCounts.computeIfAbsent(topic, inspector::fetchMinInSyncCount));
+        // A tool reads up to a cursor's end offset. A worker reads up to a barrier or a confirmed offset.
+        leaderChecks = new LeaderChecks(leaders::confirmLeader, /* precedesFirstFetch= */ isTool);
         brokerSurvey = new BrokerSurvey(requests, PARTITION_COUNT_CONNECTION);
         partitionCounts = new PartitionCountCheck(brokerSurvey, CONTROLLER_CONNECTION);
         publishedOffsets = new PublishedOffsetLookup(requests, topics.applicationId());
@@ -143,7 +150,7 @@ public final class KafkaLog implements Log {
      *     an input or output topic is missing
      */
     public static KafkaLog open(KafkaConfig config, Topics topics) {
-        KafkaLog log = new KafkaLog(config, topics);
+        KafkaLog log = new KafkaLog(config, topics, /* isTool= */ false);
         try {
             // Its connections are created on its own thread during the checks.
             RequestLoop appendLoop = log.getAppendLoop();
@@ -159,14 +166,14 @@ public final class KafkaLog implements Log {
 
     /** Returns a log on which a tool may fence and commit. It creates nothing and refuses nothing. Blocks. */
     public static KafkaLog connectForWriting(KafkaConfig config, Topics topics) {
-        KafkaLog log = new KafkaLog(config, topics);
+        KafkaLog log = new KafkaLog(config, topics, /* isTool= */ true);
         log.acceptCluster(log.inspector.describeCluster(topics.listAll()).join());
         return log;
     }
 
     /** Returns a log for tools, without checking or creating anything. */
     public static KafkaLog connect(KafkaConfig config, String applicationId) {
-        return new KafkaLog(config, Topics.createInternal(applicationId));
+        return new KafkaLog(config, Topics.createInternal(applicationId), /* isTool= */ true);
     }
 
     RequestLoop getRequestLoop() {
@@ -226,7 +233,7 @@ public final class KafkaLog implements Log {
 
     @Override
     public LogReader openReader(LogReader.Purpose purpose) {
-        return addChild(() -> new KafkaLogReader(purpose, settings, children::remove));
+        return addChild(() -> new KafkaLogReader(purpose, settings, leaderChecks, children::remove));
     }
 
     @Override
@@ -312,21 +319,31 @@ public final class KafkaLog implements Log {
 
     @Override
     public CompletableFuture<OffsetRange> getOffsets(TopicPartition partition) {
-        // The two lookups are not atomic, so the start can pass an end that was read earlier.
         return Futures.translateFailure(
                 "list the offsets of " + partition,
-                () -> OffsetLookup.LOG_START
-                        .getOffset(requests, partition)
-                        .thenCombine(
-                                OffsetLookup.HIGH_WATERMARK.getOffset(requests, partition),
-                                (start, end) -> new OffsetRange(start, Math.max(start, end))));
+                () -> leaders.confirmAnswer(partition, () -> requestOffsets(partition)));
+    }
+
+    @Override
+    public CompletableFuture<OffsetRange> getReportedOffsets(TopicPartition partition) {
+        return Futures.translateFailure("list the offsets of " + partition, () -> requestOffsets(partition));
+    }
+
+    private CompletableFuture<OffsetRange> requestOffsets(TopicPartition partition) {
+        // The two lookups are not atomic, so the start can pass an end that was read earlier.
+        return OffsetLookup.LOG_START
+                .getOffset(requests, partition)
+                .thenCombine(
+                        OffsetLookup.HIGH_WATERMARK.getOffset(requests, partition),
+                        (start, end) -> new OffsetRange(start, Math.max(start, end)));
     }
 
     @Override
     public CompletableFuture<OptionalLong> findOffsetForTime(TopicPartition partition, long timestampMs) {
         return Futures.translateFailure(
                 "find the offset of " + partition + " for the timestamp " + timestampMs,
-                () -> TimestampLookup.findOffset(requests, partition, timestampMs));
+                () -> leaders.confirmAnswer(
+                        partition, () -> TimestampLookup.findOffset(requests, partition, timestampMs)));
     }
 
     @Override
@@ -351,8 +368,7 @@ public final class KafkaLog implements Log {
     }
 
     private CompletableFuture<Long> getConfirmedOffset(OffsetLookup lookup, TopicPartition partition) {
-        return LeaderConfirmation.getConfirmedOffset(
-                requests, lookup, partition, minInSyncCounts.getOrDefault(partition.topic(), 1));
+        return leaders.confirmAnswer(partition, () -> lookup.getOffset(requests, partition));
     }
 
     @Override
@@ -501,7 +517,9 @@ public final class KafkaLog implements Log {
             TopicPartition partition, int sinceEpoch, long minOffset) {
         return Futures.translateFailure(
                 "find the leader epochs of " + partition,
-                () -> LeaderEpochLookup.findLeaderChanges(requests, partition, sinceEpoch, minOffset));
+                () -> leaders.confirmAnswer(
+                        partition,
+                        () -> LeaderEpochLookup.findLeaderChanges(requests, partition, sinceEpoch, minOffset)));
     }
 
     @Override
@@ -530,13 +548,14 @@ public final class KafkaLog implements Log {
     public CompletableFuture<Optional<OpenProducer>> findOldestOpenProducer(TopicPartition partition) {
         return Futures.translateFailure(
                 "list the open transactions of " + partition,
-                () -> MarkerWriter.findOldestOpenProducer(requests, partition));
+                () -> leaders.confirmAnswer(partition, () -> MarkerWriter.findOldestOpenProducer(requests, partition)));
     }
 
     @Override
     public CompletableFuture<Set<Long>> listProducerIds(TopicPartition partition) {
         return Futures.translateFailure(
-                "list the producers of " + partition, () -> MarkerWriter.listProducerIds(requests, partition));
+                "list the producers of " + partition,
+                () -> leaders.confirmAnswer(partition, () -> MarkerWriter.listProducerIds(requests, partition)));
     }
 
     @Override
@@ -617,7 +636,8 @@ public final class KafkaLog implements Log {
     private synchronized void acceptCluster(ClusterState cluster) {
         cluster.topics().values().forEach(this::recordMaxMessageBytes);
         cluster.topics()
-                .forEach((name, topic) -> minInSyncCounts.put(name, (int) topic.getNumber("min.insync.replicas")));
+                .forEach((name, topic) -> minInSyncCounts.put(
+                        name, CompletableFuture.completedFuture((int) topic.getNumber("min.insync.replicas"))));
         if (cluster.canSkipMarkers() && markerGuard == null && !isClosed) {
             List<TopicPartition> partitions = cluster.selectTopics(topics.listTransactionalTopics()).stream()
                     .flatMap(topic -> IntStream.range(0, topic.getPartitionCount())

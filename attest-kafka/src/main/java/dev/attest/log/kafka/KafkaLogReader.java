@@ -6,6 +6,7 @@ import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.log.kafka.fetch.FetchQueues;
 import dev.attest.log.kafka.fetch.Fetcher;
+import dev.attest.log.kafka.fetch.LeaderChecks;
 import dev.attest.store.InputPosition;
 import java.time.Duration;
 import java.util.Locale;
@@ -22,11 +23,13 @@ final class KafkaLogReader implements LogReader, Client {
     private static final FetchQueues.Limits OTHER_LIMITS = new FetchQueues.Limits(24 << 20, Duration.ofMillis(200));
 
     private final FetchQueues queues;
+    private final LeaderChecks leaderChecks;
     private final Consumer<Client> onClose;
     private volatile @Nullable Fetcher activeFetcher;
     private volatile boolean isClosed;
 
-    KafkaLogReader(Purpose purpose, ClientSettings settings, Consumer<Client> onClose) {
+    KafkaLogReader(Purpose purpose, ClientSettings settings, LeaderChecks leaderChecks, Consumer<Client> onClose) {
+        this.leaderChecks = leaderChecks;
         this.onClose = onClose;
         queues = new FetchQueues(
                 purpose == Purpose.INPUT ? INPUT_LIMITS : OTHER_LIMITS, System::nanoTime, this::wakeFetcher);
@@ -94,7 +97,7 @@ final class KafkaLogReader implements LogReader, Client {
     /** The cause of a failure can be a wrong setting, so it is reported to the open cursors. */
     private Fetcher createFetcher(Purpose purpose, ClientSettings settings) {
         try {
-            return new Fetcher(settings.createConsumerConfig(purpose), queues);
+            return new Fetcher(settings.createConsumerConfig(purpose), queues, leaderChecks);
         } catch (RuntimeException e) {
             queues.failOpenCursors(Futures.createFailure("fetch", e));
             throw e;

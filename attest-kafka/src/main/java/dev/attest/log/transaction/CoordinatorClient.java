@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of one transactional ID to its coordinator, repeated until they have a definite answer. */
 final class CoordinatorClient {
+    /** How often the coordinator is looked up again while it answers that the previous transaction is not complete. */
+    private static final long LOOKUP_INTERVAL_MS = 2_000;
+
     private final ProducerTransport transport;
     private final EventLoop loop;
     private final ProducerSettings settings;
@@ -113,6 +116,7 @@ final class CoordinatorClient {
         private final long timeoutMs;
         private final Function<CoordinatorConnection, CompletableFuture<T>> request;
         private final Function<CoordinatorConnection, CompletableFuture<T>> repetition;
+        private long nextLookupMs = startMs + LOOKUP_INTERVAL_MS;
         private boolean mayBeAppended;
 
         /** {@code repetition} replaces {@code request} once a coordinator may have appended it. */
@@ -143,9 +147,28 @@ final class CoordinatorClient {
             return (coordinator == null ? transport.findCoordinator() : CompletableFuture.completedFuture(coordinator))
                     .thenCompose(target -> {
                         coordinator = target;
-                        return (mayBeAppended ? repetition : request).apply(target);
+                        return (mayBeAppended ? repetition : request)
+                                .apply(target)
+                                .exceptionallyCompose(failure -> checkCoordinator(target, failure));
                     })
                     .exceptionallyCompose(failure -> handleFailure(Futures.unwrapCause(failure)));
+        }
+
+        /**
+         * Always fails. A deposed coordinator cannot replicate the completion of the previous transaction, so it answers {@code
+         * CONCURRENT_TRANSACTIONS} at once until it learns of its successor.
+         */
+        private CompletableFuture<T> checkCoordinator(CoordinatorConnection target, Throwable failure) {
+            if (!(Futures.unwrapCause(failure) instanceof ConcurrentTransactionsException)
+                    || loop.getNowMs() < nextLookupMs) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            nextLookupMs = loop.getNowMs() + LOOKUP_INTERVAL_MS;
+            return Futures.ignoreError(transport.findCoordinator(), RetriableException.class)
+                    .thenCompose(found -> CompletableFuture.failedFuture(
+                            found.map(target::hasSameBroker).orElse(true)
+                                    ? failure
+                                    : new NotCoordinatorException("a broker names another transaction coordinator")));
         }
 
         private CompletableFuture<T> handleFailure(Throwable failure) {

@@ -13,6 +13,11 @@ public interface CoordinatorConnection {
     /** Returns whether the broker can take a request now, and starts to connect if necessary. */
     boolean connect();
 
+    /** Returns whether {@code other} leads to the same broker. */
+    default boolean hasSameBroker(CoordinatorConnection other) {
+        return true;
+    }
+
     /** Gives the first transaction. */
     CompletableFuture<TransactionId> initializeProducer();
 

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Fetcher implements AutoCloseable {
     private static final long EVICTION_CHECK_INTERVAL_MS = 50;
 
+    /** How often a cursor that waits for a confirmed leader is routed again, unless that check ends. */
+    private static final long BLOCKED_CURSOR_INTERVAL_MS = 50;
+
     /** A former leader would report a position of a later epoch as lost. After this time the log really is older. */
     private static final long STALE_METADATA_TIMEOUT_MS = 10_000;
 
@@ -48,6 +51,7 @@ public final class Fetcher implements AutoCloseable {
     private final FetchSettings settings;
     private final BrokerConnections connections;
     private final ResponseHandler handler;
+    private final LeaderChecks leaderChecks;
     private final Map<Integer, BrokerFetcher> brokers = new HashMap<>();
     /** The handling of received responses, outside the network client, which would swallow exceptions. */
     private final Queue<Runnable> completions = new ArrayDeque<>();
@@ -61,8 +65,9 @@ public final class Fetcher implements AutoCloseable {
     private long nextRoutingNanos = System.nanoTime();
 
     /** {@code config} has the settings of a consumer. */
-    public Fetcher(AbstractConfig config, FetchQueues queues) {
+    public Fetcher(AbstractConfig config, FetchQueues queues, LeaderChecks leaderChecks) {
         this.queues = queues;
+        this.leaderChecks = leaderChecks;
         settings = FetchSettings.readSettings(config);
         connections = new BrokerConnections(config);
         handler = new ResponseHandler(connections);
@@ -156,7 +161,8 @@ public final class Fetcher implements AutoCloseable {
         nextRoutingNanos =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(queues.getCursorCount() / ROUTED_CURSORS_PER_MS);
         long deadlineMs = queues.isCongested() ? nowMs + EVICTION_CHECK_INTERVAL_MS : Long.MAX_VALUE;
-        long idleLimitMs = nowMs - computeIdleMetadataAgeMs();
+        long idleAgeMs = computeIdleMetadataAgeMs();
+        long idleLimitMs = nowMs - idleAgeMs;
         boolean isMetadataOld = connections.getMetadata().lastSuccessfulUpdate() < idleLimitMs;
         for (Demand demand : demands) {
             PartitionState state = demand.cursor().state;
@@ -178,6 +184,9 @@ public final class Fetcher implements AutoCloseable {
                 state.recordAttempt(Cursor.Stall.NO_BROKER, nowMs);
                 state.recordError(connections.describeDelay(null));
                 connections.refreshMetadata();
+            } else if (!leaderChecks.advanceCheck(demand.cursor(), connections, idleAgeMs, nowMs)) {
+                state.recordAttempt(broker.id(), nowMs);
+                deadlineMs = Math.min(deadlineMs, nowMs + BLOCKED_CURSOR_INTERVAL_MS);
             } else {
                 demandsByBroker
                         .computeIfAbsent(broker, unused -> new ArrayList<>())

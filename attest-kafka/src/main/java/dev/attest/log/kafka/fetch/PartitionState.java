@@ -2,8 +2,10 @@ package dev.attest.log.kafka.fetch;
 
 import dev.attest.log.Cursor;
 import dev.attest.log.LogReader;
+import dev.attest.log.kafka.protocol.LeaderConfirmation.Leader;
 import dev.attest.store.InputPosition;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataSnapshot;
 import org.apache.kafka.common.Uuid;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** What the fetch thread knows about one cursor's partition. */
 final class PartitionState {
     static final int NO_REPLICA = -1;
+
+    static final long UNSCHEDULED = Long.MIN_VALUE;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -54,6 +58,18 @@ final class PartitionState {
     /** When the metadata was first seen to be older than the position, or 0. */
     long staleSinceMs;
 
+    /** A leader that its replicas have confirmed since the cursor was opened. */
+    @Nullable
+    Leader confirmedLeader;
+
+    @Nullable
+    CompletableFuture<Leader> leaderCheck;
+
+    long nextLeaderCheckMs = UNSCHEDULED;
+
+    /** Whether a leader without a confirmation has reported the position as lost. */
+    boolean hasUnconfirmedLoss;
+
     /** Until then, requests name no rack, so that the leader answers them itself. */
     long leaderOnlyUntilMs;
 
@@ -73,6 +89,13 @@ final class PartitionState {
         if (unservedSinceMs == NEVER) {
             unservedSinceMs = nowMs;
         }
+    }
+
+    /** Returns whether {@link #leader} has every record that was acknowledged before the cursor was opened. */
+    boolean hasConfirmedLeader() {
+        return confirmedLeader != null
+                && confirmedLeader.topicId().equals(topicId)
+                && confirmedLeader.epoch() <= leader.epoch.orElse(-1);
     }
 
     void leaveReadReplica(long nowMs) {

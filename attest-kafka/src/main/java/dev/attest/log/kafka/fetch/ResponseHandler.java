@@ -192,6 +192,10 @@ final class ResponseHandler {
         } else if (demand.position().offset() == LogReader.EARLIEST) {
             cursor.state.startOffset = LogReader.EARLIEST;
             retryLater(cursor.state, reason);
+        } else if (!cursor.state.hasConfirmedLeader()) {
+            cursor.state.hasUnconfirmedLoss = true;
+            cursor.state.recordError(
+                    "offset " + demand.position().offset() + " is not in the log of an unconfirmed leader");
         } else {
             cursor.fail(new PositionLostException(
                     "Offset " + demand.position().offset() + " of " + cursor.partition + " is not in the log: "

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.ApiVersions;
@@ -208,6 +209,22 @@ public final class BrokerConnections implements AutoCloseable {
     /** Refreshes the metadata, at most once per retry backoff. */
     public void refreshMetadata() {
         metadata.requestUpdate(false);
+    }
+
+    /** Replaces an older leader of {@code partition}. Metadata responses that name an older one are then ignored. */
+    public void adoptLeader(TopicPartition partition, LeaderConfirmation.Leader leader) {
+        if (!leader.topicId().equals(metadata.fetch().topicId(partition.topic()))) {
+            refreshMetadata();
+        } else if (leader.epoch() > metadata.currentLeader(partition).epoch.orElse(-1)) {
+            metadata.updatePartitionLeadership(
+                    Map.of(
+                            partition,
+                            new Metadata.LeaderIdAndEpoch(Optional.of(leader.brokerId()), Optional.of(leader.epoch()))),
+                    List.of());
+            // The update above skips a broker that the metadata lacks.
+            metadata.updateLastSeenEpochIfNewer(partition, leader.epoch());
+            refreshMetadata();
+        }
     }
 
     public Metadata getMetadata() {

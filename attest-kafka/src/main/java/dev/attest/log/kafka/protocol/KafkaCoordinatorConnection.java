@@ -55,6 +55,11 @@ final class KafkaCoordinatorConnection implements CoordinatorConnection {
     }
 
     @Override
+    public boolean hasSameBroker(CoordinatorConnection other) {
+        return other instanceof KafkaCoordinatorConnection connection && connection.broker.id() == broker.id();
+    }
+
+    @Override
     public CompletableFuture<TransactionId> initializeProducer() {
         InitProducerIdRequestData request = new InitProducerIdRequestData()
                 .setTransactionalId(transactionalId)

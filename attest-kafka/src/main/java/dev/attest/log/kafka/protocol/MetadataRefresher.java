@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * controller removes a broker from that list when it elects new leaders for its partitions.
  *
  * <p>A broker that is cut off from the controller goes on answering from its old metadata, without any error. So the
- * list is also probed periodically, and successive requests go to different brokers.
+ * list is also probed periodically, and successive requests go to different brokers. See {@link SourceRotation}.
  */
 final class MetadataRefresher extends ManualMetadataUpdater {
     static final long RETRY_INTERVAL_MS = 100;
@@ -41,9 +41,6 @@ final class MetadataRefresher extends ManualMetadataUpdater {
 
     private static final long PROBE_PERIOD_MS = 2_000;
 
-    /** The number of brokers that take turns as the source. Each costs a connection. */
-    private static final int ROTATED_SOURCE_COUNT = 3;
-
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Metadata metadata;
@@ -53,6 +50,8 @@ final class MetadataRefresher extends ManualMetadataUpdater {
     private List<Node> bootstrapNodes = List.of();
     /** The brokers in the order of their turns, which starts as a random one. */
     private final List<Node> brokers = new ArrayList<>();
+
+    private final SourceRotation rotation = new SourceRotation();
 
     private @Nullable Node lastSource;
     /** Whether the next request asks {@link #lastSource} for more, as opposed to checking its answer elsewhere. */
@@ -115,7 +114,7 @@ final class MetadataRefresher extends ManualMetadataUpdater {
         }
         dueSinceMs = Math.min(dueSinceMs, nowMs);
         if (nowMs >= periodicProbeMs) {
-            connectSources(client, brokers, ROTATED_SOURCE_COUNT, nowMs);
+            connectSources(client, brokers, SourceRotation.SOURCE_COUNT, nowMs);
         }
         Node source = selectSource(client, nowMs);
         if (source != null) {
@@ -195,9 +194,7 @@ final class MetadataRefresher extends ManualMetadataUpdater {
                 body.brokers().size() != fetchNodes().size() || !body.brokers().containsAll(fetchNodes());
         lastSource = source;
         authenticationError = null;
-        if (brokers.remove(source)) {
-            brokers.add(Math.min(brokers.size(), ROTATED_SOURCE_COUNT - 1), source);
-        }
+        rotation.endTurn(brokers, source, /* isDemanded= */ update != null || isProbeRequested, nowMs);
         if (periodicProbeMs == NEVER || nowMs >= periodicProbeMs) {
             periodicProbeMs = nowMs + PROBE_PERIOD_MS;
         }

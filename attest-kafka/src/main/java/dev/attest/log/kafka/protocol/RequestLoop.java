@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -93,6 +94,12 @@ public final class RequestLoop implements ThreadSupervisor.Job {
     /** Starts to load the leaders of {@code topic}. */
     public void addTopic(String topic) {
         actions.add(connections -> connections.addTopic(topic));
+        wakeUp();
+    }
+
+    /** See {@link BrokerConnections#adoptLeader}. It precedes the routing of later calls. */
+    void adoptLeader(TopicPartition partition, LeaderConfirmation.Leader leader) {
+        actions.add(connections -> connections.adoptLeader(partition, leader));
         wakeUp();
     }
 
@@ -191,11 +198,7 @@ public final class RequestLoop implements ThreadSupervisor.Job {
         } catch (KafkaException e) {
             Predicate<String> isAffected = BrokerConnections.getAffectedTopics(e);
             for (Call<?, ?> call : calls) {
-                // The empty name matches the errors that concern every request.
-                String topic = call.route instanceof Route.Leader leader
-                        ? leader.partition().topic()
-                        : "";
-                if (isAffected.test(topic)) {
+                if (isAffected.test(call.route.getTopic())) {
                     call.result.completeExceptionally(e);
                 }
             }

@@ -16,6 +16,11 @@ public interface Route {
     @Nullable
     Node findBroker(BrokerConnections connections);
 
+    /** Returns the topic whose metadata errors fail the call, or an empty name, which matches only those of every request. */
+    default String getTopic() {
+        return "";
+    }
+
     /** The broker cannot take the request yet. */
     default void handleDelay() {}
 
@@ -28,6 +33,11 @@ public interface Route {
         public @Nullable Node findBroker(BrokerConnections connections) {
             connections.addTopic(partition.topic());
             return connections.findLeader(partition);
+        }
+
+        @Override
+        public String getTopic() {
+            return partition.topic();
         }
     }
 }

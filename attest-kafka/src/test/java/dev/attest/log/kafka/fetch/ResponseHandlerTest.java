@@ -10,10 +10,14 @@ import dev.attest.log.PositionLostException.Divergence;
 import dev.attest.log.kafka.fetch.FetchQueues.Demand;
 import dev.attest.log.kafka.fetch.FetchQueues.QueueCursor;
 import dev.attest.log.kafka.protocol.BrokerConnections;
+import dev.attest.log.kafka.protocol.LeaderConfirmation.Leader;
 import dev.attest.store.InputPosition;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -67,6 +71,18 @@ class ResponseHandlerTest {
     }
 
     @Test
+    void onlyAConfirmedLeaderDecidesThatAPositionIsLost() {
+        QueueCursor cursor = openCursor(POSITION);
+        for (Leader confirmed :
+                Arrays.asList(null, new Leader(Uuid.ZERO_UUID, 2, 7), new Leader(Uuid.ONE_UUID, 1, 6))) {
+            cursor.state.confirmedLeader = confirmed;
+            respond(createError(Errors.OFFSET_OUT_OF_RANGE));
+            respond(createDivergence(3, 10));
+            assertThat(cursor.poll()).isNull();
+        }
+    }
+
+    @Test
     void logStartThatMovedAfterItsLookupIsLookedUpAgain() {
         InputPosition earliest = new InputPosition(LogReader.EARLIEST, -1);
         QueueCursor cursor = openCursor(earliest);
@@ -97,7 +113,10 @@ class ResponseHandlerTest {
     }
 
     private QueueCursor openCursor(InputPosition start) {
-        return (QueueCursor) queues.openCursor(new TopicPartition("topic", 0), start, () -> {});
+        QueueCursor cursor = (QueueCursor) queues.openCursor(new TopicPartition("topic", 0), start, () -> {});
+        cursor.state.leader = new Metadata.LeaderAndEpoch(Optional.empty(), Optional.of(6));
+        cursor.state.confirmedLeader = new Leader(Uuid.ZERO_UUID, 1, 6);
+        return cursor;
     }
 
     private void respond(PartitionData data) {
