@@ -47,6 +47,22 @@ class RetentionTest extends LocalCopyTestBase {
         assertThat(copy.open().getLastCommit()).isNull();
     }
 
+    /** The holder rebuilds the task from nothing, fails on a full disk, and tries again. */
+    @Test
+    void copyIsKeptWhileNoWorkerKeepsItsClaim() {
+        continueAfterCommit(2);
+
+        try (Retention retention = new Retention(copy, true, context)) {
+            scheduler.runFor(Duration.ofHours(1).toMillis());
+            for (int attempt = 0; attempt < 5; attempt++) {
+                retention.advance(TaskControl.EMPTY, () -> changelog, host);
+                advanceRetention(retention);
+            }
+        }
+
+        assertThat(copy.open().getLastCommit()).isNotNull();
+    }
+
     @Test
     void copyIsKeptAndReportedIfAForkHasAHigherSequenceNumber() {
         CommitPoint own = copy.getLastCommit();

@@ -36,6 +36,12 @@ public final class SupersessionCheck implements AutoCloseable {
         chain = new ChainCheck(changelog.partition(), own);
     }
 
+    /** Returns the claim under which the changelog's last commit was written, or -1 without one, after {@link #poll} has ended. */
+    public long getLastClaimOffset() {
+        CommitHeader last = search.getLastCommit();
+        return last == null ? -1 : last.claimOffset();
+    }
+
     /** Advances the check. Throws {@link LogDamageException} if the log contradicts the copy's commit. */
     public Result poll() {
         return descendants == null ? pollSearch() : pollDescendants(descendants);

@@ -3,9 +3,12 @@ package dev.attest.task;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.ForkCheck;
 import dev.attest.changelog.SupersessionCheck;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.log.LogException;
 import dev.attest.store.CommitPoint;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The files of a copy that is not placed here. They stay open briefly, in case the task returns, and are deleted much
  * later, or when the disk runs low, once another worker has committed past them and the log can rebuild it. A copy
  * that the log contradicts halts the task instead.
+ *
+ * <p>A claim alone proves no other copy: it can be that of a rebuild on a full disk. A worker that cannot write its files releases
+ * its claim within seconds, and one without a complete copy commits nothing.
  */
 final class Retention implements AutoCloseable {
     private static final long OPEN_MS = 5_000;
@@ -24,6 +30,9 @@ final class Retention implements AutoCloseable {
     /** Long enough for the tasks of a restarted worker to return. */
     private static final long LOW_DISK_RETENTION_MS = 30_000;
 
+    /** How long one worker must have held the task before this copy is deleted. */
+    private static final long MIN_HOLD_MS = 30_000;
+
     private final LocalCopy copy;
     private final WorkerContext context;
     private final long retentionMs;
@@ -33,6 +42,13 @@ final class Retention implements AutoCloseable {
     private boolean isDeleted;
     private @Nullable ForkCheck forkCheck;
     private long nextForkCheckMs;
+    private long nextEarlyCheckMs;
+
+    /** The first claim that was seen of the worker that holds the task. */
+    private @Nullable Logged<ControlRecord.Claim> holder;
+
+    /** When another worker, or none, was last seen to hold the task. */
+    private long holderChangeMs;
 
     /** Unless {@code isExamined}, reads the evidence once, for the worker's report. */
     Retention(LocalCopy copy, boolean isExamined, WorkerContext context) {
@@ -42,6 +58,8 @@ final class Retention implements AutoCloseable {
         retentionMs = Math.max(MIN_RETENTION_MS, context.settings().truncationDelayMs());
         sinceMs = context.clock().getMonotonicMs();
         nextForkCheckMs = sinceMs + OPEN_MS;
+        nextEarlyCheckMs = sinceMs + LOW_DISK_RETENTION_MS;
+        holderChangeMs = sinceMs;
     }
 
     boolean isDeleted() {
@@ -66,10 +84,23 @@ final class Retention implements AutoCloseable {
             copy.close();
         }
         boolean isHeldElsewhere = !control.claims().isEmpty() && Halt.findSharedCause(control, context) == null;
+        updateHolder(isHeldElsewhere ? control.claims() : List.of(), host.getNowMs());
         if (!isHeldElsewhere || isDeleted || copy.isForeign()) {
             close();
-        } else if (check != null || (pollForkCheck(changelog, host) && isDeletionDue(ageMs))) {
+        } else if (check != null || (pollForkCheck(changelog, host) && isDeletionDue(ageMs, host.getNowMs()))) {
             deleteIfRebuildable(changelog, ageMs >= retentionMs, host);
+        }
+    }
+
+    private void updateHolder(List<Logged<ControlRecord.Claim>> claims, long nowMs) {
+        Logged<ControlRecord.Claim> last = claims.isEmpty() ? null : claims.get(claims.size() - 1);
+        if (last == null
+                || (holder != null
+                        && !holder.value().worker().equals(last.value().worker()))) {
+            holder = last;
+            holderChangeMs = nowMs;
+        } else if (holder == null) {
+            holder = last;
         }
     }
 
@@ -87,9 +118,10 @@ final class Retention implements AutoCloseable {
         return forkCheck == null;
     }
 
-    private boolean isDeletionDue(long ageMs) {
-        return ageMs >= retentionMs
-                || (ageMs >= LOW_DISK_RETENTION_MS && context.diskSpace().tryAcquireDeletion());
+    private boolean isDeletionDue(long ageMs, long nowMs) {
+        return nowMs - holderChangeMs >= MIN_HOLD_MS
+                && (ageMs >= retentionMs
+                        || (nowMs >= nextEarlyCheckMs && context.diskSpace().tryAcquireDeletion()));
     }
 
     private void deleteIfRebuildable(Supplier<Changelog> changelog, boolean isExpired, TaskHost host) {
@@ -106,9 +138,18 @@ final class Retention implements AutoCloseable {
         if (result == SupersessionCheck.Result.PENDING) {
             return;
         }
+        // The later commits can be this copy's own, which its last checkpoint lacks.
+        boolean isReplaced = result == SupersessionCheck.Result.SUPERSEDED
+                && host.getNowMs() - holderChangeMs >= MIN_HOLD_MS
+                && (isExpired
+                        || copy.getLastCommit() == null
+                        || (holder != null && check.getLastClaimOffset() >= holder.offset()));
         close();
-        sinceMs = host.getNowMs();
-        if (result == SupersessionCheck.Result.SUPERSEDED) {
+        nextEarlyCheckMs = host.getNowMs() + LOW_DISK_RETENTION_MS;
+        if (isExpired) {
+            sinceMs = host.getNowMs();
+        }
+        if (isReplaced) {
             copy.wipe("the task has not been placed on this worker"
                     + (isExpired ? " for " + retentionMs / 60_000 + " minutes" : " recently, and disk space is low"));
             isDeleted = true;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedDisk;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Copies that no running task needs give way before the disk is full. */
@@ -62,6 +63,22 @@ class LowDiskTest extends LoadedFleetTestBase {
         assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(TASK_COUNT);
         assertThat(countCopies(PhaseName.STANDBY)).isEqualTo(TASK_COUNT);
         assertThat(countCopies(PhaseName.RESTORING)).isZero();
+    }
+
+    @Test
+    void fullDisksKeepTheCopiesOfTasksThatRunNowhereElse() {
+        startWorkers(3, 1);
+        List<SimulatedDisk> disks = fleet.machines().stream()
+                .map(machine -> machine.getDisk().device())
+                .toList();
+
+        disks.forEach(disk -> disk.setCapacityBytes(0));
+        runFor(300_000);
+
+        assertThat(wipes).isEmpty();
+        disks.forEach(disk -> disk.setCapacityBytes(Long.MAX_VALUE));
+        runFor(120_000);
+        assertThat(countCopies(PhaseName.RUNNING)).isEqualTo(TASK_COUNT);
     }
 
     private SimulatedDisk limitFirstDisk(double capacityPerUsedByte) {
