@@ -3,16 +3,19 @@ package dev.attest.execution;
 import dev.attest.api.BatchProcessor;
 import dev.attest.api.InputBatch;
 import dev.attest.log.FetchedRecords;
+import dev.attest.store.io.Bytes;
 import java.util.Objects;
 
 /** The calls of a {@link BatchProcessor} for some consecutive records of a queue. */
 final class BatchCalls implements InputBatch {
+    private static final BatchProcessor.PreparedBatch UNPREPARED = index -> false;
+
     private final BatchProcessor<?, ?> processor;
     private final FetchedRecords records;
-    private final byte[] array;
+    private byte[] array;
     private final int firstIndex;
     private final int size;
-    private BatchProcessor.PreparedBatch prepared = index -> false;
+    private BatchProcessor.PreparedBatch prepared = UNPREPARED;
     private int nextIndex;
     private int declinedCount;
 
@@ -58,6 +61,11 @@ final class BatchCalls implements InputBatch {
             return isProcessed;
         } finally {
             callIndex = -1;
+            if (nextIndex == size) {
+                // An idle task would keep the array, which can be that of a large record.
+                prepared = UNPREPARED;
+                array = Bytes.EMPTY;
+            }
         }
     }
 

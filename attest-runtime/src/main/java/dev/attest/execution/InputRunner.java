@@ -225,6 +225,7 @@ final class InputRunner<K, V> {
             return attemptFirst(/* isRetry= */ true);
         }
         scope.getTransaction().commit();
+        scope.getOutputs().releaseHeaders();
         queue.removeFirst();
         processor.isPriorityDeclined = false;
         return outcome instanceof Removal;

@@ -30,6 +30,11 @@ final class StagedOutputs extends RecordTransaction.Participant {
         defaultHeaders = headers;
     }
 
+    /** Follows the calls for a record, whose parsed headers can take megabytes. */
+    void releaseHeaders() {
+        defaultHeaders = null;
+    }
+
     <K, V> Output<K, V> openOutput(Topic<K, V> topic, Destination destination) {
         Serializer<K> keySerializer = topic.keySerde().serializer();
         Serializer<V> valueSerializer = topic.valueSerde().serializer();
