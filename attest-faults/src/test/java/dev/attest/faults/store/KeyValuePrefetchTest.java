@@ -3,6 +3,7 @@ package dev.attest.faults.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.store.KeyValueBuffer;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.StoreOptions;
 import dev.attest.store.WindowedSetBuffer;
 import dev.attest.store.WriteBuffer;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +96,39 @@ class KeyValuePrefetchTest {
             }
         }
         assertThat(waitCount).isGreaterThan(100);
+    }
+
+    @Test
+    void storesShareALimitForTheirUnfinishedLookups() {
+        SimulatedDisk disk = new SimulatedDisk(1);
+        List<StoreDefinition> definitions = IntStream.range(0, 12)
+                .mapToObj(index -> new StoreDefinition("store" + index, StoreDefinition.Kind.KEY_VALUE, 0))
+                .toList();
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(definitions);
+            definitions.forEach(definition -> IntStream.range(0, 1_000)
+                    .forEach(index ->
+                            buffer.getKeyValueStore(definition.name()).put(createKey(index), createKey(index + 1))));
+            StoreLifecycleTest.commit(process.store, buffer);
+            process.drainBackgroundWork();
+        }
+        SimulatedFileSystem fileSystem = disk.mount();
+        List<Runnable> reads = new ArrayList<>();
+        fileSystem.setLookupExecutor(reads::add);
+        try (StoreProcess process = new StoreProcess(fileSystem, StoreOptions.forTests(), 1)) {
+            WriteBuffer buffer = process.store.openWriteBuffer(definitions);
+            List<KeyValueBuffer> stores = definitions.stream()
+                    .map(definition -> buffer.getKeyValueStore(definition.name()))
+                    .toList();
+            stores.forEach(store -> IntStream.range(0, 1_000).forEach(index -> store.prefetch(createKey(index))));
+
+            assertThat(buffer.startLookups()).isNotNull();
+
+            assertThat(reads).as("groups of four reads").hasSize(8_000 / 4);
+            runReads(reads);
+            stores.forEach(store -> IntStream.range(0, 1_000)
+                    .forEach(index -> assertThat(store.get(createKey(index))).isEqualTo(createKey(index + 1))));
+        }
     }
 
     private void writeKey(String key, KeyValueBuffer totals, WindowedSetBuffer set) {

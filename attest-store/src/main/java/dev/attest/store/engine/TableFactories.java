@@ -12,6 +12,7 @@ import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableContext;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /** Creates the tables of one task, and holds their memory accounts. */
 final class TableFactories implements AutoCloseable {
@@ -21,6 +22,7 @@ final class TableFactories implements AutoCloseable {
     private final Table.Factory windowedSetFactory;
     private final MemoryAccount indexMemory;
     private final MemoryAccount cacheMemory;
+    private final Semaphore lookupPermits;
 
     TableFactories(FileSystem fileSystem, StoreOptions options, SharedMemory memory, long seed) {
 
@@ -29,6 +31,7 @@ final class TableFactories implements AutoCloseable {
         windowedSetFactory = new WindowedSetFactory(fileSystem);
         indexMemory = memory.indexes().openAccount();
         cacheMemory = memory.caches().openAccount();
+        lookupPermits = memory.lookupPermits();
     }
 
     /** Returns factories with a small memory budget of their own. */
@@ -61,6 +64,6 @@ final class TableFactories implements AutoCloseable {
     }
 
     private TableContext createContext(StoreDefinition definition) {
-        return new TableContext(definition.name(), options, indexMemory, cacheMemory);
+        return new TableContext(definition.name(), options, indexMemory, cacheMemory, lookupPermits);
     }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +185,10 @@ final class RunList {
     @Nullable
     Executor findLookupExecutor() {
         return readers.isEmpty() ? null : fileSystem.findLookupExecutor();
+    }
+
+    Semaphore getLookupPermits() {
+        return context.lookupPermits();
     }
 
     /** Like {@link #selectLookups}, for a slow disk: it leaves every read to the result, and omits no key. */

@@ -156,6 +156,7 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     /** Seals the open layer and encodes its changes. Returns the state after {@code sweep} has advanced it. */
     SweepState seal(ByteWriter delta, Consumer<SweepState> sweep) {
+        finishCompletedLookups();
         long end = log.getTail();
         for (long address = log.findVersion(sealedEnd, end);
                 address < end;
@@ -201,6 +202,10 @@ final class UncommittedLayers implements KeyValueBuffer {
 
     /** Drops both layers. Later reads and writes throw. */
     void drop() {
+        BackgroundLookups started = takeLookups();
+        if (started != null) {
+            var unused = started.reads().finishReads();
+        }
         committed.discardVersions(committed.getCommittedEnd());
         lastAddress = VersionLog.NONE;
         isDropped = true;
@@ -298,6 +303,11 @@ final class UncommittedLayers implements KeyValueBuffer {
             return null;
         }
         List<KeyLookup> lookups = committed.runs.prepareLookups(listMissingKeys(), this::offerValue);
+        if (!committed.runs.getLookupPermits().tryAcquire(lookups.size())) {
+            // The disk has enough reads to do, and their results wait on the heap until their tasks run.
+            readValues(lookups);
+            return null;
+        }
         var reads =
                 new BackgroundReads(lookups.size(), index -> lookups.get(index).searchRuns(), executor);
         background = new BackgroundLookups(lookups, reads, committed.getFlushedEnd());
@@ -305,18 +315,41 @@ final class UncommittedLayers implements KeyValueBuffer {
     }
 
     private void finishLookups() {
+        BackgroundLookups started = takeLookups();
+        if (started != null && !tryCacheResults(started)) {
+            readValues(started.lookups());
+        }
+    }
+
+    /** Frees the results that no lookup has taken, without a read. */
+    private void finishCompletedLookups() {
+        BackgroundLookups started =
+                background != null && background.reads().getCompletion().isDone() ? takeLookups() : null;
+        if (started != null && !tryCacheResults(started)) {
+            prefetcher.forgetSearch(0);
+        }
+    }
+
+    private @Nullable BackgroundLookups takeLookups() {
         BackgroundLookups started = background;
         background = null;
-        if (started == null) {
-            return;
+        if (started != null) {
+            committed.runs.getLookupPermits().release(started.lookups().size());
         }
+        return started;
+    }
+
+    private boolean tryCacheResults(BackgroundLookups started) {
         // After a flush, a newer version than that of the searched runs can have left the memory.
-        if (started.reads().finishReads() && started.flushedEnd() == committed.getFlushedEnd()) {
+        boolean isValid = started.reads().finishReads() && started.flushedEnd() == committed.getFlushedEnd();
+        if (isValid) {
             committed.runs.finishLookups(started.lookups(), this::offerValue);
-        } else {
-            committed.runs.findValues(
-                    started.lookups().stream().map(lookup -> lookup.key).toList(), this::offerValue);
         }
+        return isValid;
+    }
+
+    private void readValues(List<KeyLookup> lookups) {
+        committed.runs.findValues(lookups.stream().map(lookup -> lookup.key).toList(), this::offerValue);
     }
 
     private void loadChunk(int position) {

@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Access to the uncommitted layers of a windowed set, and the batch of announced lookups. */
 final class SetBuffer implements WindowedSetBuffer {
-    /** Bounds the memory of hints that no lookup follows. */
+    /** Bound the memory of one group's hints. */
     private static final int MAX_BATCH_SIZE = 1 << 16;
+
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+
+    /** Bounds the memory of hints that no lookup follows. The groups of two inputs can precede the first lookup. */
+    private static final int MAX_GROUP_COUNT = 2;
+
     /** Bounds the memory of one probe, and the work that a flush in the middle of a batch discards. */
     private static final int MAX_PROBE_SIZE = 4096;
 
@@ -42,6 +48,11 @@ final class SetBuffer implements WindowedSetBuffer {
     /** Up to this index, announced pairs have their newest timestamp below the memtable. */
     private int probedCount;
 
+    /** The calls of {@link #startLookups} that have followed new pairs of the batch, and its size at the last one. */
+    private int groupCount;
+
+    private int groupEnd;
+
     private OptionalLong expiryTimeMs = OptionalLong.empty();
     private @Nullable BackgroundProbe backgroundProbe;
     private boolean hasLookups;
@@ -59,7 +70,10 @@ final class SetBuffer implements WindowedSetBuffer {
 
     @Override
     public void prefetch(byte[] key, int keyStart, int keyLength, byte[] member, int memberStart, int memberLength) {
-        if (hasLookups || announced.getSize() == MAX_BATCH_SIZE) {
+        if (hasLookups
+                || groupCount == MAX_GROUP_COUNT
+                || announced.getSize() == MAX_BATCH_SIZE
+                || announced.getKeyOffset(announced.getSize()) > MAX_BATCH_BYTES) {
             startBatch();
         }
         if (!PairBatch.isTooLong(keyLength, memberLength)) {
@@ -138,6 +152,10 @@ final class SetBuffer implements WindowedSetBuffer {
     /** See {@link dev.attest.store.WriteBuffer#startLookups}. Without {@code executor}, it probes at once. */
     @Nullable
     BackgroundReads startLookups(@Nullable Executor executor) {
+        if (announced.getSize() > groupEnd) {
+            groupEnd = announced.getSize();
+            groupCount++;
+        }
         if (hasLookups || probedCount > 0 || backgroundProbe != null || announced.getSize() == 0) {
             return null;
         }
@@ -262,6 +280,8 @@ final class SetBuffer implements WindowedSetBuffer {
     private void startBatch() {
         announced.clear();
         cursor = 0;
+        groupCount = 0;
+        groupEnd = 0;
         discardProbes();
         hasLookups = false;
     }
