@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -116,6 +118,28 @@ class KafkaLogIT extends LogContract {
                     .commit(List.of(), Collections.nCopies(2_000, record)));
 
             assertThat(fixture.readThroughBarrier(log, fixture.getChangelog(0))).hasSize(2_000);
+        }
+    }
+
+    @Test
+    void incompressibleRecordsFitATopicThatCompressesThem() {
+        try (KafkaFixture fixture = KafkaFixture.createWithTopics(cluster)) {
+            fixture.settings.put("topic.compression.type", "snappy");
+            fixture.settings.put("topic.max.message.bytes", "262144");
+            Log log = fixture.openLog();
+            Random random = new Random(1);
+            List<ProducerRecord<byte[], byte[]>> records = Stream.generate(() -> {
+                        byte[] value = new byte[random.nextInt(500, 1_500)];
+                        random.nextBytes(value);
+                        return new ProducerRecord<byte[], byte[]>(fixture.topics.getChangelog(), 0, null, value);
+                    })
+                    .limit(20_000)
+                    .toList();
+
+            long[] offsets = fixture.waitFor(
+                    fixture.waitFor(log.openWriter(UUID.randomUUID())).commit(List.of(), records));
+
+            assertThat(offsets).hasSameSizeAs(records);
         }
     }
 

@@ -264,7 +264,8 @@ public final class KafkaLog implements Log {
                                         (partition, offset) -> BatchLookup.readBatches(
                                                 requests, new BatchLookup.Query(partition, offset)),
                                         receiptPublisher,
-                                        topic -> maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE),
+                                        topic -> settings.computeMaxRecordBytes(
+                                                maxMessageBytes.getOrDefault(topic, Integer.MAX_VALUE)),
                                         () -> markerGuard != null),
                                 throttle,
                                 transport -> new ProducerWriter(
