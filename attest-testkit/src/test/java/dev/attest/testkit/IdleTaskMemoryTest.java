@@ -20,6 +20,9 @@ class IdleTaskMemoryTest {
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
 
     private final List<Reference<?>> references = new ArrayList<>();
+    private final TestDriver driver = new TestDriver(Application.builder()
+            .addInput(INPUT, task -> new DecliningProcessor())
+            .build());
 
     private final class DecliningProcessor implements BatchProcessor<String, String> {
         @Override
@@ -38,15 +41,11 @@ class IdleTaskMemoryTest {
 
     @Test
     void taskKeepsNeitherThePreparedBatchNorTheHeaders() {
-        TestDriver driver = new TestDriver(Application.builder()
-                .addInput(INPUT, task -> new DecliningProcessor())
-                .build());
         driver.send(INPUT, "key", "value", 1_700_000_000_000L, new RecordHeader("name", new byte[0]));
         driver.processInput();
 
         System.gc();
 
         assertThat(references).hasSize(2).allMatch(reference -> reference.refersTo(null), "is cleared");
-        Reference.reachabilityFence(driver);
     }
 }
