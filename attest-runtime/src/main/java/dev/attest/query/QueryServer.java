@@ -34,7 +34,7 @@ final class QueryServer {
     private final CommittedReader tasks;
     private final FreshnessCheck freshness;
     private final QueryTimer timer;
-    private final Map<Integer, SharedCall<Long>> offsetLookups = new ConcurrentHashMap<>();
+    private final DecidedOffsets offsets;
     private long controlPosition;
     private volatile long controlDeadlineMs = Long.MIN_VALUE;
 
@@ -43,6 +43,7 @@ final class QueryServer {
         this.tasks = tasks;
         freshness =
                 new FreshnessCheck(context.log(), context.program().getTopics().getChangelog(), scheduling);
+        offsets = new DecidedOffsets(context.log(), context.program().getTopics().getChangelog(), scheduling);
         timer = new QueryTimer(context.clock(), TIMEOUT_MS, MAX_PENDING_COUNT);
     }
 
@@ -59,7 +60,7 @@ final class QueryServer {
         } else if (timer.admitResult(result, timeoutCause)) {
             List<CompletableFuture<TaskAnswer>> answers = request.partitions().stream()
                     .limit(MAX_TASK_COUNT)
-                    .map(partition -> requestStableOffset(partition)
+                    .map(partition -> offsets.requestOffset(partition)
                             .thenCompose(stableOffset ->
                                     readTask(request, partition, stableOffset, result, pendingReadCount)))
                     .toList();
@@ -69,14 +70,6 @@ final class QueryServer {
                     .exceptionally(result::completeExceptionally);
         }
         return result;
-    }
-
-    private CompletableFuture<Long> requestStableOffset(int partition) {
-        var changelog = new TopicPartition(context.program().getTopics().getChangelog(), partition);
-        return offsetLookups
-                .computeIfAbsent(
-                        partition, key -> new SharedCall<>(() -> context.log().getStableOffset(changelog)))
-                .requestResult();
     }
 
     private CompletableFuture<TaskAnswer> readTask(
@@ -111,6 +104,7 @@ final class QueryServer {
             controlPosition = position;
             controlDeadlineMs = scheduling.getNowMs() + CONTROL_TIMEOUT_MS;
         }
+        offsets.poll();
         freshness.poll();
         timer.poll(scheduling);
     }

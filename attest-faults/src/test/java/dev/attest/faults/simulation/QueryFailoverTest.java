@@ -27,4 +27,29 @@ class QueryFailoverTest extends LoadedFleetTestBase {
                 .hasSize(2)
                 .allSatisfy(result -> assertThat(result).isCompletedWithValueMatching(answers -> answers.size() == 1));
     }
+
+    /** Each marker has its own delay, so that of the output often precedes the changelog's. */
+    @Test
+    void answerReflectsEveryVisibleResult() {
+        startWorkers(1, 0, 1, 5_000);
+        environment.cluster().setMaxMarkerDelayMs(300);
+        var output = environment.getPartition(environment.getTopics().outputs().get(0), 0);
+        WorkerProcess owner = fleet.listProcesses().get(0);
+
+        for (int queryCount = 0; queryCount < 30; queryCount++) {
+            long stableOffset = output.getLastStableOffset();
+            assertThat(scheduler.runUntil(() -> output.getLastStableOffset() > stableOffset, 60_000))
+                    .isTrue();
+            long resultCount = output.readCommitted(0).size();
+            var answers = owner.runQuery(Payments.TOTALS_QUERY.name(), new byte[] {'m'}, 0);
+            assertThat(scheduler.runUntil(answers::isDone, 60_000)).isTrue();
+
+            String input = environment.getTopics().inputs().get(0);
+            long nextOffset = answers.join().get(0).inputOffsets().get(input);
+            assertThat(environment.getPartition(input, 0).readCommitted(0).stream()
+                            .filter(record -> record.offset() < nextOffset)
+                            .count())
+                    .isGreaterThanOrEqualTo(resultCount);
+        }
+    }
 }
