@@ -251,6 +251,26 @@ class DeploymentTest {
     }
 
     @Test
+    void absentMajorityDelaysAnUnprovenHashUntilItIsRemoved() {
+        deployment.deploy(definePartitioner(Partitioner.ANY), 0, 1, 2, 3);
+        processValue("a");
+        var absentMembers = deployment.readControl().getRoster().listMembers();
+        IntStream.range(0, 4).forEach(deployment::killWorker);
+        deployment.deploy(definePartitioner(Partitioner.MURMUR2), 4, 5);
+
+        deployment.scheduler.runFor(400_000);
+        assertThat(deployment.readControl().getAgreement().getDefinition().partitioner())
+                .isEqualTo(Partitioner.ANY);
+
+        absentMembers.forEach(member -> {
+            var unused = deployment.operator.appendTombstone(member);
+        });
+        deployment.settle();
+        assertThat(deployment.readControl().getAgreement().getDefinition().partitioner())
+                .isEqualTo(Partitioner.MURMUR2);
+    }
+
+    @Test
     void singleWorkerReplacesAnAbsentMajorityAfterAnHour() {
         deployment.deploy(FORWARDING, 0, 1);
         IntStream.range(0, 2).forEach(deployment::killWorker);

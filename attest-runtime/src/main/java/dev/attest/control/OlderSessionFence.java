@@ -6,9 +6,13 @@ import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fences older workers that are only paused when a starting worker raises the feature level without them. It covers every
@@ -16,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * its session once its claim is lost ({@code models/claims.pml}).
  */
 final class OlderSessionFence {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OlderSessionFence.class);
+    private static final long WARNING_INTERVAL_MS = 20_000;
     private static final int MAX_CONCURRENT_FENCE_COUNT = 64;
 
     /** One worker's fences suffice, so a worker waits this long for each one that precedes it in the roster. */
@@ -31,6 +37,7 @@ final class OlderSessionFence {
     private @Nullable Request<List<UUID>> sessionIds;
     private @Nullable List<Request<Void>> claimFences;
     private long startMs = Long.MAX_VALUE;
+    private long nextWarningMs = Long.MIN_VALUE;
     private int startedCount;
 
     OlderSessionFence(Log log, WorkerId worker, ControlView control, Scheduling scheduling) {
@@ -40,8 +47,11 @@ final class OlderSessionFence {
         this.scheduling = scheduling;
     }
 
-    /** Returns whether all sessions are fenced. Requires that the roster has this worker. */
+    /** Returns whether the older workers are replaced, and all sessions are fenced. Requires that the roster has this worker. */
     boolean pollAllSessions() {
+        if (!pollReplacement()) {
+            return false;
+        }
         startMs = Math.min(startMs, scheduling.getNowMs());
         if (sessionIds == null && scheduling.hasReached(startMs + countPrecedingWorkers() * DELAY_PER_WORKER_MS)) {
             sessionIds = new Request<>("list the application's sessions", scheduling, log::listSessionIds);
@@ -55,6 +65,30 @@ final class OlderSessionFence {
             fences.add(startFence(sessionIds.getResult().get(startedCount++)));
         }
         return fences.isEmpty();
+    }
+
+    /** A stopped worker of a release that could share the application counts until its directory has a newer one, so a canary keeps the rollback. */
+    private boolean pollReplacement() {
+        int level = control.getFeatureLevel().getNumber();
+        List<ControlRecord.Member> members = control.getRoster().listMembers();
+        Set<UUID> upgradedIds = members.stream()
+                .filter(member -> member.maxLevel() > level)
+                .map(member -> member.worker().directoryId())
+                .collect(Collectors.toSet());
+        List<String> names = members.stream()
+                .filter(member -> member.maxLevel() >= FeatureLevel.MINIMUM.getNumber()
+                        && !upgradedIds.contains(member.worker().directoryId()))
+                .map(ControlRecord.Member::getDisplayName)
+                .toList();
+        if (!names.isEmpty() && scheduling.hasReached(nextWarningMs)) {
+            nextWarningMs = scheduling.getNowMs() + WARNING_INTERVAL_MS;
+            LOGGER.warn(
+                    "No task runs: this worker's job or options need a feature level above {}, which ends the rollback. Upgrade the"
+                            + " stopped workers {} too, or run 'attest upgrade remove --absent' if they will not return",
+                    level,
+                    names);
+        }
+        return names.isEmpty();
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord.Member;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * For the definition, an absent worker counts until it
  * is <i>replaced</i>: it has been absent for a while, and the present workers are at least as many as the absent ones
  * that differ. Otherwise a deployment onto new disks would never start to process. An outage looks the same, so a
- * replacement decides nothing irreversible: it neither removes a store nor pins a window. If the absent workers are more, they are replaced only after a longer timeout, and only if no present worker can run tasks.
+ * replacement decides nothing irreversible: it neither removes a store nor pins a window. If the absent workers are more, they are replaced only after a longer timeout, and only if no present worker can run tasks and the change cannot reject valid records.
  */
 public final class UpgradeCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(UpgradeCoordinator.class);
@@ -182,6 +183,7 @@ public final class UpgradeCoordinator {
                 agreement != null && agreement.getRecordedDefinition().equals(recordable);
         members.stream()
                 .filter(member -> isAbsentFor(member, MEMBER_RETENTION_MS)
+                        && !keepsRollback(member)
                         && (isAgreed ? !hasLongerWindow(member) : own.matches(member.definition())))
                 .forEach(reconciler::appendTombstone);
         if (isAgreed) {
@@ -229,15 +231,16 @@ public final class UpgradeCoordinator {
         }
         // A single worker can be a canary.
         long timeoutMs = presentCount > 1 ? MAJORITY_REPLACEMENT_TIMEOUT_MS : MEMBER_RETENTION_MS;
-        boolean hasTimedOut = differing.stream().allMatch(member -> isAbsentFor(member, timeoutMs));
+        boolean canTimeOut = !namesUnprovenHash(agreement);
+        boolean hasTimedOut = canTimeOut && differing.stream().allMatch(member -> isAbsentFor(member, timeoutMs));
         if (!hasTimedOut && scheduling.getNowMs() >= nextErrorLogMs) {
             nextErrorLogMs = scheduling.getNowMs() + REPLACEMENT_TIMEOUT_MS;
             LOGGER.error(
-                    "No task runs: the definition of the running workers {}, and waits until {} other workers have been"
-                            + " absent for {} s. If they will not return, run 'attest upgrade remove --absent'",
+                    "No task runs: the definition of the running workers {}, and waits for {} absent workers{}."
+                            + " If they will not return, run 'attest upgrade remove --absent'",
                     own.describeChange(agreement.getDefinition()),
                     differing.size(),
-                    timeoutMs / 1000);
+                    canTimeOut ? " until they have been absent for " + timeoutMs / 1000 + " s" : "");
         }
         return hasTimedOut;
     }
@@ -262,6 +265,24 @@ public final class UpgradeCoordinator {
                 .map(Member::definition)
                 .anyMatch(definition ->
                         definition.hasStore(store) && definition.getWindowSeconds(store) != store.windowSeconds());
+    }
+
+    /** The expiry of such a member would let a canary raise the level. */
+    private boolean keepsRollback(Member member) {
+        return member.maxLevel()
+                        >= Math.max(
+                                FeatureLevel.MINIMUM.getNumber(),
+                                control.getFeatureLevel().getNumber())
+                && member.maxLevel() < FeatureLevel.LATEST.getNumber();
+    }
+
+    /** Returns whether this worker names a new hash that the state does not single out. A wrong one rejects valid records. */
+    private boolean namesUnprovenHash(Agreement agreement) {
+        return Partitioner.HASHES.contains(own.partitioner())
+                && own.partitioner() != agreement.getDefinition().partitioner()
+                && !control.getCandidateSet(agreement.getCandidateEpoch())
+                        .getHashes()
+                        .equals(List.of(own.partitioner()));
     }
 
     private boolean hasLongerWindow(Member member) {

@@ -3,16 +3,12 @@ package dev.attest.query;
 import dev.attest.api.QueryException;
 import dev.attest.program.TaskAnswer;
 import dev.attest.runtime.Scheduling;
-import dev.attest.runtime.SharedCall;
 import dev.attest.store.CommitPoint;
 import dev.attest.task.WorkerContext;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Answers queries on this worker's tasks, never from state that the changelog has left behind. */
@@ -43,7 +39,8 @@ final class QueryServer {
         this.tasks = tasks;
         freshness =
                 new FreshnessCheck(context.log(), context.program().getTopics().getChangelog(), scheduling);
-        offsets = new DecidedOffsets(context.log(), context.program().getTopics().getChangelog(), scheduling);
+        offsets =
+                new DecidedOffsets(context.log(), context.program().getTopics().getChangelog(), scheduling);
         timer = new QueryTimer(context.clock(), TIMEOUT_MS, MAX_PENDING_COUNT);
     }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.attest.api.Application;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
+import dev.attest.api.StartPosition;
 import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.UpgradeStatus;
@@ -61,6 +62,48 @@ class FeatureLevelTest {
                 .containsExactly("Feature level 5 waits for [abcdef01]");
         appendTombstone(absent);
         assertLevel(LEVEL_5);
+    }
+
+    /** Leaves the application at level 3, with a stopped worker that supports no more. */
+    private ControlRecord.Member addStoppedOlderWorker() {
+        appendRecord(new ControlRecord.LevelHold());
+        deployment.deploy(APPLICATION, 0);
+        deployment.killWorker(0);
+        var absent = new ControlRecord.Member(
+                OLDER_WORKER, "", 3, deployment.readControl().getAgreement().getDefinition());
+        appendRecord(absent);
+        appendTombstone(new ControlRecord.LevelHold());
+        return absent;
+    }
+
+    @Test
+    void canaryThatNeedsLevel4WaitsForAStoppedOlderWorker() {
+        var absent = addStoppedOlderWorker();
+
+        deployment.deploy(
+                Application.builder()
+                        .addOutput(Fixtures.OUTPUT, Partitioning.SAME_AS_INPUT)
+                        .addInput(Fixtures.INPUT, Processors.forward(Fixtures.OUTPUT))
+                        .startAt(StartPosition.END)
+                        .build(),
+                0);
+        deployment.scheduler.runFor(120_000);
+        assertLevel(LEVEL_3);
+
+        appendTombstone(absent);
+        deployment.scheduler.runFor(120_000);
+        assertLevel(LEVEL_5);
+        assertThat(deployment.countRunningTasks(0)).isEqualTo(Deployment.TASK_COUNT);
+    }
+
+    @Test
+    void stoppedOlderWorkerKeepsTheLevelForOverAnHour() {
+        addStoppedOlderWorker();
+
+        deployment.deploy(APPLICATION, 0);
+        deployment.scheduler.runFor(3_700_000);
+
+        assertLevel(LEVEL_3);
     }
 
     @Test
