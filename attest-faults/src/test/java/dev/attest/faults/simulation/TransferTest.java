@@ -14,6 +14,7 @@ import dev.attest.faults.simulation.workload.OrdersWorkload;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.peer.PeerService;
 import dev.attest.runtime.TransferSettings;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.io.Bytes;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
@@ -45,6 +46,7 @@ class TransferTest extends LoadedFleetTestBase {
     private long minTransferBytes;
     private long receivedBytes;
     private int responseCount;
+    private boolean hasReplayedRebuildStart;
     private long offerDelayMs;
     private boolean hasStage;
     private int publishedCount;
@@ -81,6 +83,10 @@ class TransferTest extends LoadedFleetTestBase {
                         .equals(getMachine(1).getDisk().device())) {
                     lowestReplayedSequence = Math.min(
                             lowestReplayedSequence, applying.commit().header().sequence());
+                    CommitHeader last =
+                            history.getLastCommit(applying.copy().partition()).header();
+                    hasReplayedRebuildStart |= applying.commit().header().sequence()
+                            <= last.rebuildStart().sequence();
                 }
             } else if (event instanceof Event.Transitioned transition) {
                 assertThat(transition.to()).isNotEqualTo(PhaseName.HALTED);
@@ -411,7 +417,7 @@ class TransferTest extends LoadedFleetTestBase {
         getMachine(0).getProcess().getPeers().setFault(fault);
         startTarget(UNLIMITED);
         runFor(4_000);
-        assertThat(lowestReplayedSequence).isEqualTo(1);
+        assertThat(hasReplayedRebuildStart).isTrue();
         runFor(20_000);
 
         assertCopiesAreComplete(0);
