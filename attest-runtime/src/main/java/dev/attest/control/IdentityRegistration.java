@@ -202,7 +202,7 @@ final class IdentityRegistration implements AutoCloseable {
         }
         if (context.olderWorkerCheck().getAsBoolean()
                 && membership.poll()
-                && olderSessions.pollAllSessions()
+                && olderSessions.pollAllSessions(context.localPartitions().get().isEmpty())
                 && reconciler.pollReady()) {
             LOGGER.info(
                     "Raising the feature level to {}, because no worker of an older release runs",

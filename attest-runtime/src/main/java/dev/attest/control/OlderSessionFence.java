@@ -6,9 +6,8 @@ import dev.attest.runtime.Scheduling;
 import dev.attest.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,8 +47,8 @@ final class OlderSessionFence {
     }
 
     /** Returns whether the older workers are replaced, and all sessions are fenced. Requires that the roster has this worker. */
-    boolean pollAllSessions() {
-        if (!pollReplacement()) {
+    boolean pollAllSessions(boolean hasEmptyDisk) {
+        if (!pollReplacement(hasEmptyDisk)) {
             return false;
         }
         startMs = Math.min(startMs, scheduling.getNowMs());
@@ -67,28 +66,32 @@ final class OlderSessionFence {
         return fences.isEmpty();
     }
 
-    /** A stopped worker of a release that could share the application counts until its directory has a newer one, so a canary keeps the rollback. */
-    private boolean pollReplacement() {
+    /**
+     * Waits for the stopped workers of the older release, so that a canary keeps the rollback. A worker's registration removes
+     * its predecessor's, and only one with an empty disk can stand for another directory's.
+     */
+    private boolean pollReplacement(boolean hasEmptyDisk) {
         int level = control.getFeatureLevel().getNumber();
-        List<ControlRecord.Member> members = control.getRoster().listMembers();
-        Set<UUID> upgradedIds = members.stream()
-                .filter(member -> member.maxLevel() > level)
-                .map(member -> member.worker().directoryId())
-                .collect(Collectors.toSet());
-        List<String> names = members.stream()
-                .filter(member -> member.maxLevel() >= FeatureLevel.MINIMUM.getNumber()
-                        && !upgradedIds.contains(member.worker().directoryId()))
-                .map(ControlRecord.Member::getDisplayName)
-                .toList();
-        if (!names.isEmpty() && scheduling.hasReached(nextWarningMs)) {
+        long olderCount =
+                countDirectories(maxLevel -> maxLevel >= FeatureLevel.MINIMUM.getNumber() && maxLevel <= level);
+        boolean areReplaced = olderCount <= (hasEmptyDisk ? countDirectories(maxLevel -> maxLevel > level) : 0);
+        if (!areReplaced && scheduling.hasReached(nextWarningMs)) {
             nextWarningMs = scheduling.getNowMs() + WARNING_INTERVAL_MS;
             LOGGER.warn(
-                    "No task runs: this worker's job or options need a feature level above {}, which ends the rollback. Upgrade the"
-                            + " stopped workers {} too, or run 'attest upgrade remove --absent' if they will not return",
+                    "No task runs: this worker's job or options need a feature level above {}, which ends the rollback, but {} stopped"
+                            + " worker(s) are older. Upgrade them, or run 'attest upgrade remove --absent' if they will not return",
                     level,
-                    names);
+                    olderCount);
         }
-        return names.isEmpty();
+        return areReplaced;
+    }
+
+    private long countDirectories(IntPredicate hasMaxLevel) {
+        return control.getRoster().listMembers().stream()
+                .filter(member -> hasMaxLevel.test(member.maxLevel()))
+                .map(member -> member.worker().directoryId())
+                .distinct()
+                .count();
     }
 
     /**
