@@ -1,5 +1,6 @@
 package dev.attest.dsl;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputRecord;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.config.ConfigurationException;
@@ -267,6 +269,46 @@ class VersionChangeTest {
         deploy(migrateGrace(false, ZERO, ofHours(1)));
         driver.send(INPUT, "a", "late", START_MS);
         assertThat(driver.readOutput(OTHER)).extracting(InputRecord::getValue).containsExactly("late");
+    }
+
+    private static ApplicationBuilder defineCount(String name, boolean hasStage) {
+        return defineJob(job -> (hasStage ? job.stream(INPUT).repartition("stage") : job.stream(INPUT))
+                .count(name)
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT));
+    }
+
+    private List<String> countKeys(Partitioner hash) {
+        for (int index = 0; index < 20; index++) {
+            String key = "key-" + index;
+            driver.sendToPartition(INPUT, hash.selectPartition(key.getBytes(UTF_8), 2), key, "", START_MS);
+        }
+        return readResults();
+    }
+
+    @Test
+    void stageCanPrecedeAStoreWhoseProducersUseMurmur2() {
+        start(defineCount("visits", false));
+        assertThat(countKeys(Partitioner.MURMUR2)).containsOnly("1");
+        deploy(defineCount("visits", true));
+        assertThat(countKeys(Partitioner.MURMUR2)).containsOnly("2");
+        deploy(defineCount("visits", false));
+        assertThat(countKeys(Partitioner.MURMUR2)).containsOnly("3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storeCannotCrossAStageIfItsProducersUseAnotherHash(boolean hadStage) {
+        Function<String, ApplicationBuilder> next = name -> hadStage
+                ? defineCount(name, false).dropTopic(Topic.managed("stage", STRINGS, STRINGS))
+                : defineCount(name, true);
+        start(defineCount("visits", hadStage));
+        assertThat(countKeys(Partitioner.CRC32)).containsOnly("1");
+        assertRefused(next.apply("visits"), "keys would lose their state", "dropStore(\"visits\")");
+
+        restart(next.apply("visits-2").dropStore("visits"));
+        assertThat(countKeys(Partitioner.CRC32)).containsOnly("1");
     }
 
     @Test

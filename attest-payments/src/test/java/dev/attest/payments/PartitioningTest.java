@@ -133,13 +133,16 @@ class PartitioningTest {
     @ParameterizedTest
     @ValueSource(ints = {20, 5_000})
     void idsThatAnEarlierVersionImportedCount(int merchantCount) {
-        var seenIds = WindowedSetSpec.of("seen-ids", Serdes.String(), Serdes.String(), Duration.ofDays(7));
+        var seenIds = WindowedSetSpec.of("seen-ids", Serdes.ByteArray(), Serdes.ByteArray(), Duration.ofDays(7));
         driver.crashAndUpgrade(Application.builder()
                 .addStore(seenIds)
                 .addStore(Payments.TOTALS)
                 .addStore(Payments.IMPORTED_TOTALS)
                 .addOutput(OUTPUT, Partitioning.SAME_AS_INPUT)
-                .addInput(INPUT, task -> record -> task.getWindowedSet(seenIds).add(record.requireKey(), "a"))
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getWindowedSet(seenIds)
+                                .add(record.requireKey().getBytes(UTF_8), new byte[] {'a'}))
                 .addInput(Payments.IMPORTS, task -> record -> {})
                 .build());
         listMerchants(Partitioner.CRC32, merchantCount).forEach(merchant -> sendPayment(merchant, "EUR"));

@@ -7,16 +7,19 @@ import dev.attest.log.LogException;
 import dev.attest.log.LogReader;
 import dev.attest.runtime.Scheduling;
 import dev.attest.store.CommitHeader;
+import dev.attest.store.InputProgress;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the topics that have a position in some task's last commit. */
+/** Finds the topics that have a position, or another property, in some task's last commit. */
 public final class CommittedInputSearch implements InputSearch {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommittedInputSearch.class);
 
@@ -27,6 +30,7 @@ public final class CommittedInputSearch implements InputSearch {
     private final String changelogTopic;
     private final int partitionCount;
     private final Scheduling scheduling;
+    private final Function<InputProgress, List<String>> selectTopics;
     private final LogReader reader;
     private final SortedSet<String> inputs = new TreeSet<>();
     private @Nullable RebuildStartSearch search;
@@ -34,6 +38,23 @@ public final class CommittedInputSearch implements InputSearch {
     private long deadlineMs;
 
     public CommittedInputSearch(Log log, String changelogTopic, int partitionCount, Scheduling scheduling) {
+        this(
+                log,
+                changelogTopic,
+                partitionCount,
+                scheduling,
+                progress -> progress.positions().keySet().stream()
+                        .map(InputNames::getTopic)
+                        .toList());
+    }
+
+    public CommittedInputSearch(
+            Log log,
+            String changelogTopic,
+            int partitionCount,
+            Scheduling scheduling,
+            Function<InputProgress, List<String>> selectTopics) {
+        this.selectTopics = selectTopics;
         this.log = log;
         this.changelogTopic = changelogTopic;
         this.partitionCount = partitionCount;
@@ -68,7 +89,7 @@ public final class CommittedInputSearch implements InputSearch {
         }
         CommitHeader last = search.getLastCommit();
         if (last != null) {
-            last.progress().positions().keySet().forEach(name -> inputs.add(InputNames.getTopic(name)));
+            inputs.addAll(selectTopics.apply(last.progress()));
         }
         return isDone;
     }

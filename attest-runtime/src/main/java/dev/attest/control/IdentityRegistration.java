@@ -50,7 +50,7 @@ final class IdentityRegistration implements AutoCloseable {
     private volatile @Nullable Agreement runnableAgreement;
     private final Set<String> shortenedStores = new HashSet<>();
     private boolean hasPrecededAgreement;
-    private boolean isChecked;
+    private @Nullable KeyMoveCheck keyMoveCheck;
     private boolean isAdmitted;
 
     IdentityRegistration(
@@ -120,11 +120,15 @@ final class IdentityRegistration implements AutoCloseable {
                     && membership.poll();
             return;
         }
-        close();
-        if (!isChecked) {
+        closeMigration();
+        if (keyMoveCheck == null) {
             checkDefinition(agreement);
             checkSettings(agreement);
-            isChecked = true;
+            keyMoveCheck = new KeyMoveCheck(
+                    topics, agreement.getDefinition(), own, getTaskCount(actual), context.hashSearches());
+        }
+        if (!keyMoveCheck.poll()) {
+            return;
         }
         if (registered == null) {
             PartitionerAdmission.checkNamedPartitioner(
@@ -372,6 +376,13 @@ final class IdentityRegistration implements AutoCloseable {
 
     @Override
     public void close() {
+        closeMigration();
+        if (keyMoveCheck != null) {
+            keyMoveCheck.close();
+        }
+    }
+
+    private void closeMigration() {
         if (migration != null) {
             migration.close();
             migration = null;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param member describes the worker
  * @param nonces returns random IDs
  * @param inputSearches starts a search over the given number of tasks
+ * @param hashSearches likewise, for the inputs whose keys murmur2 has not placed
  * @param localPartitions lists the tasks of which the worker's disk has a copy
  * @param minLevel the lowest feature level at which the worker can run tasks
  * @param olderWorkerCheck returns true once no worker of an older release runs, and throws a {@link
@@ -29,13 +30,14 @@ public record RegistrationContext(
         ControlRecord.Member member,
         Supplier<UUID> nonces,
         IntFunction<InputSearch> inputSearches,
+        IntFunction<InputSearch> hashSearches,
         Supplier<List<Integer>> localPartitions,
         FeatureLevel minLevel,
         BooleanSupplier olderWorkerCheck,
         FirstStartOptions firstStart,
         Clock clock,
         @Nullable Function<String, CompletableFuture<Optional<String>>> snapshotSearch) {
-    /** Uses {@link FirstStartOptions#DEFAULT} and the system's clock, and has no snapshot store. */
+    /** Uses {@link FirstStartOptions#DEFAULT} and the system's clock, has no snapshot store, and assumes no input's hash. */
     public RegistrationContext(
             ControlRecord.Member member,
             Supplier<UUID> nonces,
@@ -46,6 +48,7 @@ public record RegistrationContext(
         this(
                 member,
                 nonces,
+                inputSearches,
                 inputSearches,
                 localPartitions,
                 minLevel,

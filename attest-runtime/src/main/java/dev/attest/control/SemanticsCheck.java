@@ -5,6 +5,8 @@ import dev.attest.program.Semantics;
 import dev.attest.store.StoreDefinition;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,26 @@ final class SemanticsCheck {
                 : ("it has read topic %s in another way, so this worker's table '%s' would lack the earlier rows. First deploy"
                                 + " a version that drops that topic and any store of its rows, and then add the table")
                         .formatted(table.topic(), table.store());
+    }
+
+    /** Returns, by source topic, a store whose keys that topic's producers place in one definition, and a stage in the other. */
+    static SortedMap<String, String> findMovedStores(Definition agreed, Definition next) {
+        SortedMap<String, String> storesByTopic = new TreeMap<>();
+        for (StoreDefinition store : agreed.stores().values()) {
+            Semantics.Store previous = findStore(agreed, store);
+            Semantics.Store own = findStore(next, store);
+            if (previous != null && own != null) {
+                Stream.concat(streamMovedSources(previous, own), streamMovedSources(own, previous))
+                        .forEach(topic -> storesByTopic.put(topic, Retirements.getBaseName(store.name())));
+            }
+        }
+        return storesByTopic;
+    }
+
+    private static Stream<String> streamMovedSources(Semantics.Store direct, Semantics.Store staged) {
+        return direct.sources().stream()
+                .filter(topic -> staged.isBehindStage()
+                        && !(direct.isBehindStage() && staged.sources().contains(topic)));
     }
 
     private static @Nullable String findStoreConflict(Definition agreed, Definition next, StoreDefinition store) {

@@ -117,6 +117,16 @@ public final class ApplicationProgram implements Program {
     }
 
     @Override
+    public List<String> listInputsWithOtherHash(InputProgress progress) {
+        return topics.inputs().stream()
+                .filter(topic -> Stream.of(ResizeGate.ATTRIBUTE_PREFIX + topic, StatePartitionCheck.ATTRIBUTE_NAME)
+                        .flatMap(name -> Stream.ofNullable(progress.attributes().get(name)))
+                        .anyMatch(evidence -> !PartitionerEvidence.parseCandidateNames(evidence)
+                                .contains(Partitioner.MURMUR2.name())))
+                .toList();
+    }
+
+    @Override
     public AppliedSettings getSettings() {
         return new AppliedSettings(application.settings());
     }

@@ -115,13 +115,17 @@ final class PartitionerEvidence {
         attributes.put(attributeName, partitionCount + ";" + names + ";" + keys);
     }
 
+    static List<String> parseCandidateNames(String attribute) {
+        return List.of(attribute.split(";", -1)[1].split(",", -1));
+    }
+
     /** Returns false if the attribute is absent, or is for another partition count. */
     boolean loadAttribute(Map<String, String> attributes) {
         String[] fields = attributes.getOrDefault(attributeName, "0").split(";", -1);
         if (Integer.parseInt(fields[0]) != partitionCount) {
             return false;
         }
-        List<String> names = List.of(fields[1].split(",", -1));
+        List<String> names = parseCandidateNames(String.join(";", fields));
         candidates.removeIf(candidate -> !names.contains(candidate.name()));
         isSufficient = fields[2].equals(SUFFICIENT);
         if (!isSufficient && !fields[2].isEmpty()) {

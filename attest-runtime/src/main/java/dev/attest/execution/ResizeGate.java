@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * show that its key belongs here ({@code journal/partitioning.md}). All partitions of one input share a gate.
  */
 final class ResizeGate {
+    static final String ATTRIBUTE_PREFIX = "partitioner:";
+
     private final InputPartitions partitions;
     private final PartitionerEvidence evidence;
     private final ExecutionContext context;
@@ -20,7 +22,7 @@ final class ResizeGate {
     ResizeGate(InputPartitions partitions, int taskCount, ExecutionContext context) {
         this.partitions = partitions;
         this.context = context;
-        evidence = new PartitionerEvidence("partitioner:" + partitions.getTopic(), context.partition(), taskCount);
+        evidence = new PartitionerEvidence(ATTRIBUTE_PREFIX + partitions.getTopic(), context.partition(), taskCount);
         evidence.loadAttribute(context.progress().attributes());
     }
 

@@ -87,6 +87,13 @@ final class SemanticsBuilder {
 
     private Semantics.Store createStore(StoreDescription description, Serde<?> valueSerde) {
         String serdes = getSerdeName(description.keySerde()) + ", " + getSerdeName(valueSerde);
+        List<Application.InputBinding<?, ?>> users = application.inputs().stream()
+                .filter(input -> fillsStore(input, description) || declaresUse(input, description.name()))
+                .toList();
+        // Every task has all keys of a global table.
+        if (users.stream().anyMatch(this::isBroadcast)) {
+            users = List.of();
+        }
         return new Semantics.Store(
                 description.layout(),
                 description.operation().isEmpty() ? serdes : description.operation() + ": " + serdes,
@@ -94,7 +101,25 @@ final class SemanticsBuilder {
                         .filter(accepted -> accepted.storeName().equals(description.name()))
                         .map(StateLifecycle.AcceptedFormat::format)
                         .sorted()
-                        .toList());
+                        .toList(),
+                users.stream()
+                        .filter(input -> !application.isStage(input))
+                        .map(input -> input.topic().resolveName(applicationId))
+                        .sorted()
+                        .toList(),
+                users.stream().anyMatch(application::isStage));
+    }
+
+    private boolean declaresUse(Application.InputBinding<?, ?> input, String storeName) {
+        return application.eventTime().inputUses().getOrDefault(input.topic(), List.of()).stream()
+                .anyMatch(
+                        used -> used instanceof StoreSpec store && store.name().equals(storeName));
+    }
+
+    private boolean isBroadcast(Application.InputBinding<?, ?> input) {
+        return application.outputs().stream()
+                .anyMatch(output ->
+                        isSameTopic(output.topic(), input.topic()) && output.partitioning() == Partitioning.BROADCAST);
     }
 
     /** The name of a lambda or of an anonymous class changes with unrelated code, and that of a proxy with each start. */
@@ -120,15 +145,12 @@ final class SemanticsBuilder {
         if (!application.isStage(input)) {
             return Stream.of(createTable(input, storeName, Semantics.Distribution.SAME_PARTITION));
         }
-        boolean isBroadcast = application.outputs().stream()
-                .anyMatch(output ->
-                        isSameTopic(output.topic(), input.topic()) && output.partitioning() == Partitioning.BROADCAST);
         return application.inputs().stream()
                 .filter(source -> isSameTopic(source.findForwardingStage(), input.topic()))
                 .map(source -> createTable(
                         source,
                         storeName,
-                        isBroadcast ? Semantics.Distribution.BROADCAST : Semantics.Distribution.BY_KEY));
+                        isBroadcast(input) ? Semantics.Distribution.BROADCAST : Semantics.Distribution.BY_KEY));
     }
 
     private Semantics.Table createTable(

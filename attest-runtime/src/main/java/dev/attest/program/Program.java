@@ -75,6 +75,9 @@ public interface Program {
     /** Returns {@link Partitioner#ANY} if the application does not check its partitioning. */
     Partitioner getPartitioner();
 
+    /** Returns the inputs of which {@code progress} shows that murmur2 has not placed their keys. */
+    List<String> listInputsWithOtherHash(InputProgress progress);
+
     AppliedSettings getSettings();
 
     /** Starts one task on verified state. Calls no user code. */

@@ -18,8 +18,11 @@ public record Semantics(
      * @param layout see {@link dev.attest.api.StoreDescription}
      * @param format the operation and the classes of the Serdes
      * @param acceptedFormats the other formats that the application declares to be equivalent
+     * @param sources the inputs other than stages that are declared to use the store, whose producers choose the task of a key
+     * @param isBehindStage whether a stage is declared to use it, in which murmur2 chooses that task
      */
-    public record Store(String layout, String format, List<String> acceptedFormats) {
+    public record Store(
+            String layout, String format, List<String> acceptedFormats, List<String> sources, boolean isBehindStage) {
         /** Returns why a store {@code name} with this meaning cannot continue with the entries of {@code previous}, or null. */
         public @Nullable String findConflict(String name, Store previous) {
             if (!layout.equals(previous.layout)) {

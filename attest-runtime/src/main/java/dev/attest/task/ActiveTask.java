@@ -124,7 +124,7 @@ final class ActiveTask implements Participant {
                 ? InputProgress.INITIAL
                 : InputTopicIds.checkIds(
                         CommitSupplements.completeProgress(
-                                AgreedStores.rewindAddedTables(last.header(), context.program(), agreement),
+                                new AddedParts(last.header(), context.program(), agreement).adaptProgress(),
                                 last.header(),
                                 changelog.partition(),
                                 context.ownership().control()),

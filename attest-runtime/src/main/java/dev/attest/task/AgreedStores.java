@@ -1,8 +1,6 @@
 package dev.attest.task;
 
 import dev.attest.control.Agreement;
-import dev.attest.program.Program;
-import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitRecord;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
@@ -51,11 +49,6 @@ final class AgreedStores {
         }
         return new Buffer(
                 store.openWriteBuffer(List.copyOf(stores.values())), name -> storedNames.getOrDefault(name, name));
-    }
-
-    /** Returns the progress of {@code last}, adapted to the definitions that were agreed since. */
-    static InputProgress rewindAddedTables(CommitHeader last, Program program, Agreement agreement) {
-        return new AddedParts(last, program, agreement).adaptProgress();
     }
 
     static StateReader readCommitted(TaskStore store, Agreement agreement) {

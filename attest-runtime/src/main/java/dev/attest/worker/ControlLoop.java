@@ -131,6 +131,12 @@ final class ControlLoop extends Loop {
                         nonces,
                         taskCount -> new CommittedInputSearch(
                                 log, program.getTopics().getChangelog(), taskCount, this),
+                        taskCount -> new CommittedInputSearch(
+                                log,
+                                program.getTopics().getChangelog(),
+                                taskCount,
+                                this,
+                                program::listInputsWithOtherHash),
                         environment.directory()::listPartitions,
                         minLevel,
                         olderWorkers::poll,

@@ -360,6 +360,7 @@ class FirstStartAdmissionTest {
                                     Definition.create(topics, program.getStores())),
                             ids,
                             taskCount -> null,
+                            taskCount -> null,
                             List::of,
                             FeatureLevel.MINIMUM,
                             () -> true,

@@ -1,0 +1,130 @@
+package dev.attest.faults.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.attest.api.Application;
+import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.KeyValueSpec;
+import dev.attest.api.Partitioner;
+import dev.attest.api.Processor;
+import dev.attest.api.Processors;
+import dev.attest.api.TaskContext;
+import dev.attest.api.Topic;
+import dev.attest.config.ConfigurationException;
+import dev.attest.faults.KnownBug;
+import dev.attest.faults.simulation.history.StateDisk;
+import dev.attest.testkit.TestDriver;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.function.Function;
+import org.apache.kafka.common.serialization.Serde;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.Test;
+
+/** New versions of a job that neither work nor are refused. */
+class JobChangeLimitsTest {
+    private static final Serde<String> STRINGS = Serdes.String();
+    private static final Topic<String, String> INPUT = Topic.of("input", STRINGS, STRINGS);
+    private static final Topic<String, String> OUTPUT = Topic.of("output", STRINGS, STRINGS);
+    private static final Topic<String, String> STAGE = Topic.managed("stage", STRINGS, STRINGS);
+    private static final KeyValueSpec<String, String> NAMES = KeyValueSpec.of("names", STRINGS, STRINGS);
+
+    private static Function<TaskContext, Processor<String, String>> store(KeyValueSpec<String, String> spec) {
+        return task -> record -> task.getKeyValueStore(spec).put(record.requireKey(), record.getValue());
+    }
+
+    private static Application createEncodingJob(Charset charset) {
+        KeyValueSpec<String, String> spec = KeyValueSpec.of(
+                "names",
+                STRINGS,
+                Serdes.serdeFrom(
+                        (topic, text) -> text.getBytes(charset), (topic, bytes) -> new String(bytes, charset)));
+        return Application.builder().addStore(spec).addInput(INPUT, store(spec)).build();
+    }
+
+    private static void assertRefused(TestDriver driver, Application next) {
+        driver.processInput();
+        driver.crashAndUpgrade(next);
+        assertThatThrownBy(driver::processInput).isInstanceOf(ConfigurationException.class);
+    }
+
+    @Test
+    @KnownBug("Expecting code to raise a throwable")
+    void serdeOfTheSameClassThatWritesOtherBytesIsRefused() {
+        TestDriver driver = new TestDriver(createEncodingJob(UTF_8));
+        driver.send(INPUT, "key", "name", 0);
+        assertRefused(driver, createEncodingJob(StandardCharsets.UTF_16));
+    }
+
+    @Test
+    @KnownBug("Expecting code to raise a throwable")
+    void stageThatMovesTheKeysOfAnUndeclaredStoreIsRefused() {
+        TestDriver driver = new TestDriver(
+                Application.builder()
+                        .addStore(NAMES)
+                        .addInput(INPUT, store(NAMES))
+                        .build(),
+                2);
+        for (int index = 0; index < 20; index++) {
+            String key = "key-" + index;
+            driver.sendToPartition(INPUT, Partitioner.CRC32.selectPartition(key.getBytes(UTF_8), 2), key, "name", 0);
+        }
+        assertRefused(
+                driver,
+                Application.builder()
+                        .addStore(NAMES)
+                        .addInput(INPUT, Processors.forward(STAGE))
+                        .addRepartition(STAGE, store(NAMES))
+                        .build());
+    }
+
+    private static ApplicationBuilder defineCopy() {
+        return Application.builder().addOutput(OUTPUT).addInput(INPUT, Processors.forward(OUTPUT));
+    }
+
+    private static ChangingJobRun startRun(Application application) {
+        ChangingJobRun run = new ChangingJobRun(
+                1, application, scenario -> scenario.workerCount() == 1 && scenario.taskCount() == 2);
+        run.startWorkers();
+        run.sendRecord("input", 0, run.scheduler.getEpochMs(), "key", "before");
+        run.runFor(30_000);
+        return run;
+    }
+
+    private static void assertJobRuns(ChangingJobRun run) {
+        run.sendRecord("input", 0, run.scheduler.getEpochMs(), "key", "after");
+        run.runFor(600_000);
+        assertThat(run.getEndOffset("output", 0) + run.getEndOffset("output", 1))
+                .as("the job runs again")
+                .isPositive();
+    }
+
+    @Test
+    @KnownBug("the job runs again")
+    void jobRunsAfterTheLastWorkerWithADroppedStageIsKilled() {
+        ChangingJobRun run = startRun(Application.builder()
+                .addOutput(OUTPUT)
+                .addInput(INPUT, Processors.forward(STAGE))
+                .addRepartition(STAGE, Processors.forward(OUTPUT))
+                .setMaxDelay(Duration.ofHours(1))
+                .build());
+        run.deploy(defineCopy().dropTopic(STAGE).build(), () -> {});
+        assertJobRuns(run);
+    }
+
+    @Test
+    @KnownBug("the job runs again")
+    void dropCompletesOnANewDisk() {
+        ChangingJobRun run = startRun(Application.builder()
+                .addOutput(OUTPUT)
+                .addStore(NAMES)
+                .addInput(INPUT, store(NAMES))
+                .build());
+        run.setApplication(defineCopy().dropStore("names").build());
+        run.getFleet().machines().get(0).replaceDisk(StateDisk.createEmpty(1));
+        assertJobRuns(run);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.attest.control;
+
+import dev.attest.log.Topics;
+import java.util.Collections;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses a worker that moves a store across a stage, if that would give the store's keys to other tasks. */
+final class KeyMoveCheck implements AutoCloseable {
+    /** The keys of any task show a producer's hash. */
+    private static final int MAX_SEARCHED_TASK_COUNT = 16;
+
+    private final Topics topics;
+    private final SortedMap<String, String> storesByTopic;
+    private @Nullable InputSearch search;
+
+    KeyMoveCheck(
+            Topics topics, Definition agreed, Definition own, int taskCount, IntFunction<InputSearch> hashSearches) {
+        this.topics = topics;
+        storesByTopic = SemanticsCheck.findMovedStores(agreed, own);
+        search = storesByTopic.isEmpty() ? null : hashSearches.apply(Math.min(taskCount, MAX_SEARCHED_TASK_COUNT));
+    }
+
+    /** Returns whether the check has passed. Throws {@link dev.attest.config.ConfigurationException} if it fails. */
+    boolean poll() {
+        Set<String> found = search == null
+                ? Set.of()
+                : search.poll(inputs -> !Collections.disjoint(inputs, storesByTopic.keySet()));
+        if (found == null) {
+            return false;
+        }
+        storesByTopic.forEach((topic, store) -> {
+            if (found.contains(topic)) {
+                throw IdentityRegistration.createRefusal(
+                        topics,
+                        ("this worker adds or removes a stage before store '%s'. A stage places keys by murmur2, and the producers"
+                                        + " of topic %s do not, so keys would lose their state. Give the step or the store another"
+                                        + " name, and declare dropStore(\"%1$s\")")
+                                .formatted(store, topic));
+            }
+        });
+        close();
+        return true;
+    }
+
+    @Override
+    public void close() {
+        if (search != null) {
+            search.close();
+            search = null;
+        }
+    }
+}
