@@ -20,6 +20,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
@@ -97,9 +98,9 @@ class JobChangeLimitsTest {
     private static void assertJobRuns(ChangingJobRun run) {
         run.sendRecord("input", 0, run.scheduler.getEpochMs(), "key", "after");
         run.runFor(600_000);
-        assertThat(run.getEndOffset("output", 0) + run.getEndOffset("output", 1))
+        assertThat(IntStream.range(0, run.taskCount).boxed().flatMap(task -> run.readValues("output", task).stream()))
                 .as("the job runs again")
-                .isPositive();
+                .contains("after");
     }
 
     @Test
