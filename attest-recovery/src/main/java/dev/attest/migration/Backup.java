@@ -94,6 +94,19 @@ record Backup(int partitionCount, Set<SnapshotPosition> positions, Set<String> c
         }
     }
 
+    /** The backup's positions in its own input belong to its tasks. */
+    void requireTaskCount(TopicView input, int taskCount) {
+        if (taskCount != partitionCount
+                && positions.stream()
+                        .anyMatch(
+                                position -> position.topicId().equals(input.id().toString()))) {
+            throw new ConfigurationException("The backup continues in this input with " + partitionCount
+                    + " tasks, but the application has " + taskCount
+                    + ". Stop its workers, run 'attest reset' on it, and start them on empty state directories with task.count="
+                    + partitionCount + ". For more tasks, move to a new input (docs/migration.md)");
+        }
+    }
+
     /**
      * Returns the stream time for each of {@code taskCount} tasks, or 0 if it is unknown. With another partition count,
      * that is the latest time at which no ID of any task has expired.

@@ -121,6 +121,9 @@ public final class Importer {
         Backup backup = inspectFiles(files, request.threadCount(), output);
         Files.createDirectories(request.progressDirectory().toAbsolutePath());
         TopicView input = tasks.requireInput(request.inputTopic());
+        if (backup != null) {
+            backup.requireTaskCount(input, session.getPartitionCount());
+        }
         new TaskPhases(input, commits).describeDeferringTask().ifPresent(Importer::refuseDuringReplay);
         String mismatch = PartitionerCheck.findMismatch(
                 request.partitioner(), PartitionerCheck.sampleRecords(input), session.getPartitionCount());

@@ -34,10 +34,10 @@ final class ContextChecks {
             return;
         }
         DefinitionHistory history = DefinitionHistory.fromControl(log.getControl());
-        var windows = StateContext.selectLongestWindows(Repin.streamPinnedStores(log));
+        var windows = Repin.streamPinnedStores(log).toList();
         List<Definition> definitions = log.getControl().getRoster().listDefinitions();
         List<String> objections = definitions.stream()
-                .map(definition -> StateContext.findObjection(history, definition, windows))
+                .map(definition -> history.findObjection(definition, windows))
                 .filter(Objects::nonNull)
                 .toList();
         if (!objections.isEmpty() && objections.size() == definitions.size()) {

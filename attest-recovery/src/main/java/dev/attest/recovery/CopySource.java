@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.StateDefinitions;
 import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.InputProgress;
@@ -30,6 +31,10 @@ interface CopySource {
                     snapshot.checkpoint().identity(),
                     commit,
                     Objects.requireNonNull(commit.extension()).schema().stores());
+        }
+
+        StateDefinitions getDefinitions() {
+            return new StateDefinitions(commit, listOwnStores());
         }
 
         /** Returns the stores that the application has defined. */

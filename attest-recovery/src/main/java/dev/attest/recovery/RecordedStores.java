@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +28,7 @@ final class RecordedStores {
     private final ResultPolicy policy;
     private final SnapshotService service;
     private final SortedSet<String> uris = new TreeSet<>();
+    private @Nullable List<StoredContext> contexts;
     private @Nullable List<StoredErasure> erasures;
 
     RecordedStores(DamagedLog log, List<Copy> states, ResultPolicy policy) {
@@ -48,7 +48,10 @@ final class RecordedStores {
 
     /** Blocks. */
     List<StoredContext> readContexts() {
-        return readAll(StoredContext::readAll, "the changes of the job");
+        if (contexts == null) {
+            contexts = readAll(StoredContext::readAll, "the changes of the job");
+        }
+        return contexts;
     }
 
     /** Adds the step that copies to the control topic the tombstones that can follow {@code states}. Blocks. */
@@ -62,13 +65,13 @@ final class RecordedStores {
         if (erasures == null) {
             erasures = readAll(StoredErasure::readAll, "the erasures");
         }
-        Set<UUID> stateIds = states.stream()
-                .map(state -> state.identity().changelogTopicId())
-                .collect(Collectors.toSet());
-        Set<UUID> ids = new TreeSet<>(stateIds);
-        erasures.stream()
-                .filter(erasure -> erasure.replacedChangelogs().stream().anyMatch(stateIds::contains))
-                .forEach(erasure -> ids.add(erasure.changelogId()));
+        Set<UUID> ids = new TreeSet<>();
+        for (Copy state : states) {
+            ids.add(state.identity().changelogTopicId());
+            readContexts().stream()
+                    .filter(context -> context.continuesChangelog(state.identity()))
+                    .forEach(context -> ids.add(context.changelogId()));
+        }
         SnapshotLineage.addTombstones(
                 log,
                 erasures,

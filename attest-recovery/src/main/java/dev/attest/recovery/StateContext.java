@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import dev.attest.control.Agreement;
 import dev.attest.control.ControlAttributes;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlRecord.Identity;
@@ -8,11 +7,10 @@ import dev.attest.control.ControlRecord.InputStart;
 import dev.attest.control.ControlView;
 import dev.attest.control.Definition;
 import dev.attest.control.DefinitionHistory;
+import dev.attest.control.StateDefinitions;
 import dev.attest.log.InputNames;
-import dev.attest.log.Topics;
 import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
-import dev.attest.program.Retirements;
 import dev.attest.recovery.CopySource.Copy;
 import dev.attest.runtime.RandomIds;
 import dev.attest.snapshot.StoredContext;
@@ -24,10 +22,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -121,13 +117,14 @@ final class StateContext {
         if (ControlAttributes.countDefinitions(state.commit()) == 0) {
             return null;
         }
-        DefinitionHistory committed = parseHistory(state.commit());
+        DefinitionHistory committed = StateDefinitions.parseHistory(state.commit());
         Optional<DefinitionHistory> later = streamContexts(state)
                 .sorted(Comparator.comparingInt(
                         context -> -context.replacedChangelogs().size()))
                 .map(context -> context.isIntent() ? removeLast(context.history()) : context.history())
                 .filter(candidate -> committed == null
-                        ? hasParts(candidate.definitions().get(0), state)
+                        ? state.getDefinitions()
+                                .isCoveredBy(candidate.definitions().get(0))
                         : committed.isPrefixOf(candidate))
                 .max(Comparator.comparingInt(DefinitionHistory::getLength));
         return later.orElseGet(() -> committed == null ? inferHistory(state) : committed);
@@ -138,60 +135,28 @@ final class StateContext {
         UUID stateId = state.identity().changelogTopicId();
         UUID currentId = log.getTopicId(log.getTopics().getChangelog());
         return stored.stream()
-                .filter(context -> context.continuesChangelog(stateId)
+                .filter(context -> context.continuesChangelog(state.identity())
                         && (stateId.equals(currentId) || !context.changelogId().equals(currentId)));
-    }
-
-    private static @Nullable DefinitionHistory parseHistory(CommitHeader commit) {
-        List<Definition> definitions = ControlAttributes.parseDefinitions(commit);
-        return definitions.isEmpty() ? null : new DefinitionHistory(definitions, List.of());
     }
 
     private static DefinitionHistory removeLast(DefinitionHistory intent) {
         return new DefinitionHistory(intent.definitions().subList(0, intent.getLength() - 1), intent.starts());
     }
 
-    private static Set<String> listInputs(Copy state) {
-        return new TreeSet<>(state.commit().progress().positions().keySet().stream()
-                .map(InputNames::getTopic)
-                .toList());
-    }
-
-    private static boolean hasParts(Definition definition, Copy state) {
-        return listInputs(state).stream().allMatch(definition::isInput)
-                && state.listOwnStores().stream().allMatch(store -> {
-                    StoreDefinition defined = definition.stores().get(store.name());
-                    return defined != null && defined.kind() == store.kind();
-                });
-    }
-
-    /**
-     * The commits of an application that has never changed do not repeat its definition. Returns one with the state's stores and
-     * inputs if the workers' first definition lacks some of them, and otherwise null.
-     */
+    /** Returns null if the workers' first definition can be that of {@code state}. */
     private @Nullable DefinitionHistory inferHistory(Copy state) {
         Definition first = control.getAgreement() == null
                 ? null
                 : DefinitionHistory.fromControl(control).definitions().get(0);
-        if (first == null || hasParts(first, state)) {
-            return null;
-        }
-        Set<String> inputs = listInputs(state);
-        Set<String> outputs =
-                new TreeSet<>(DamagedLog.listOutputs(state.commit().progress()));
-        outputs.removeIf(topic -> !inputs.contains(topic) && !first.topics().containsKey(topic));
-        first.topics().keySet().stream().filter(topic -> !first.isInput(topic)).forEach(outputs::add);
-        Topics topics =
-                new Topics(log.getTopics().applicationId(), List.copyOf(inputs), List.copyOf(outputs), List.of());
-        return new DefinitionHistory(
-                List.of(Definition.create(topics, state.listOwnStores())
-                        .withPartitioner(first.partitioner())
-                        .withSettings(first.settings())),
-                List.of());
+        return first == null || state.getDefinitions().isCoveredBy(first)
+                ? null
+                : state.getDefinitions()
+                        .inferHistory(
+                                first, DamagedLog.listOutputs(state.commit().progress()));
     }
 
     private static void requireAncestor(int task, CommitHeader commit, DefinitionHistory history) {
-        DefinitionHistory committed = parseHistory(commit);
+        DefinitionHistory committed = StateDefinitions.parseHistory(commit);
         if (committed != null && !committed.isPrefixOf(history)) {
             throw new RefusalException(
                     "the state of task " + task + " has had other definitions than that of another task, so"
@@ -230,7 +195,9 @@ final class StateContext {
             return true;
         }
         DefinitionHistory present = DefinitionHistory.fromControl(control);
-        boolean isContinued = history.isPrefixOf(present);
+        // The same stores can have had another meaning.
+        boolean isContinued = history.isPrefixOf(present)
+                && history.findConflict(present.definitions().get(history.getLength() - 1)) == null;
         List<InputStart> otherStarts = history.starts().stream()
                 .filter(start -> control.getInputStarts().findResolvedStart(start.topic()) != null
                         || (!start.partitions().isEmpty()
@@ -241,10 +208,12 @@ final class StateContext {
         }
         DefinitionHistory restored =
                 new DefinitionHistory((isContinued ? present : history).definitions(), history.starts());
-        boolean isNeeded = !restored.isEquivalentTo(present)
+        boolean isNeeded = (!isContinued && history.isPrefixOf(present))
+                || !restored.isEquivalentTo(present)
                 || otherStarts.stream()
                         .anyMatch(start -> states.stream()
-                                .anyMatch(state -> !listInputs(state).contains(start.topic())));
+                                .anyMatch(state ->
+                                        !state.getDefinitions().listInputs().contains(start.topic())));
         if (!isNeeded && !hasLevel5()) {
             return false;
         }
@@ -258,11 +227,10 @@ final class StateContext {
     /** Adds the steps of a failover, after which the control topic has the states' definitions and then the workers'. */
     void adoptHistory() {
         DefinitionHistory present = DefinitionHistory.fromControl(control);
-        DefinitionHistory source = history != null
-                ? history
-                : new DefinitionHistory(
-                        present.definitions().subList(present.getLength() - 1, present.getLength()), List.of());
-        String conflict = findObjection(source, present.getLast(), collectWindows());
+        DefinitionHistory source =
+                history != null ? history : new DefinitionHistory(List.of(present.getLast()), List.of());
+        String conflict =
+                source.findObjection(present.getLast(), collectWindows().values());
         if (conflict != null) {
             throw new RefusalException("the workers cannot continue the other cluster's application: " + conflict
                     + ". Start them with the job and the window of that cluster. If they are refused, stop them, run"
@@ -273,33 +241,12 @@ final class StateContext {
         for (Copy state : states) {
             ContextChecks.addFailoverLosses(log, state, source.withDefinition(present.getLast()));
         }
-        if (!(restored.isPrefixOf(present) && present.isPrefixOf(restored))
+        // Any other task runs under the history that an earlier command has adopted.
+        if (states.size() == log.getSource().getPartitionCount()
+                && !(restored.isPrefixOf(present) && present.isPrefixOf(restored))
                 && (hasLevel5() || !restored.isEquivalentTo(present))) {
             addReplacement(restored);
         }
-    }
-
-    /**
-     * Returns why a worker with {@code definition} cannot follow {@code history}, or null.
-     *
-     * @param windows stores with the shortest permitted windows, by their stored names
-     */
-    static @Nullable String findObjection(
-            DefinitionHistory history, Definition definition, SortedMap<String, StoreDefinition> windows) {
-        String conflict = history.findConflict(definition);
-        if (conflict != null) {
-            return conflict;
-        }
-        Agreement next = history.withDefinition(definition).deriveAgreement();
-        for (StoreDefinition store : definition.stores().values()) {
-            StoreDefinition former = windows.get(next.getStoredName(store.name()));
-            if (former != null && store.windowSeconds() < former.windowSeconds()) {
-                return "store '" + Retirements.getBaseName(store.name()) + "' has had a window of "
-                        + former.windowSeconds() + " s, but the workers' is " + store.windowSeconds()
-                        + " s, which would expire entries for good";
-            }
-        }
-        return null;
     }
 
     private boolean hasLevel5() {

@@ -1,7 +1,10 @@
 package dev.attest.control;
 
 import dev.attest.control.ControlRecord.InputStart;
+import dev.attest.program.Retirements;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.io.RecordCodec;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -91,6 +94,26 @@ public record DefinitionHistory(List<Definition> definitions, List<InputStart> s
     /** Returns why a worker with the definition {@code next} would be refused, or null. */
     public @Nullable String findConflict(Definition next) {
         return deriveAgreement().findConflict(next);
+    }
+
+    /** As {@link #findConflict}, and also for a shorter window than one of {@code formerStores}, which have their stored names. */
+    public @Nullable String findObjection(Definition next, Collection<StoreDefinition> formerStores) {
+        String conflict = findConflict(next);
+        if (conflict != null) {
+            return conflict;
+        }
+        Agreement agreement = withDefinition(next).deriveAgreement();
+        for (StoreDefinition store : next.stores().values()) {
+            for (StoreDefinition former : formerStores) {
+                if (former.name().equals(agreement.getStoredName(store.name()))
+                        && store.windowSeconds() < former.windowSeconds()) {
+                    return "store '" + Retirements.getBaseName(store.name()) + "' has had a window of "
+                            + former.windowSeconds() + " s, but the workers' is " + store.windowSeconds()
+                            + " s, which would expire entries for good";
+                }
+            }
+        }
+        return null;
     }
 
     /** Returns the agreement of a control topic that has only these definitions. */

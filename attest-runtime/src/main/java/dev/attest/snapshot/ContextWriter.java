@@ -3,11 +3,10 @@ package dev.attest.snapshot;
 import dev.attest.control.ControlView;
 import dev.attest.control.Definition;
 import dev.attest.control.DefinitionHistory;
+import dev.attest.control.LogMonitor;
 import dev.attest.runtime.Scheduling;
 import java.net.URI;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +20,7 @@ public final class ContextWriter {
     private final SnapshotService service;
     private final String applicationId;
     private final ControlView control;
-    private final Supplier<UUID> changelogId;
+    private final LogMonitor monitor;
     private final Scheduling scheduling;
     private final Upload agreed = new Upload("A restore would not know the application's last change");
     private final Upload intent = new Upload(
@@ -32,12 +31,12 @@ public final class ContextWriter {
             SnapshotService service,
             String applicationId,
             ControlView control,
-            Supplier<UUID> changelogId,
+            LogMonitor monitor,
             Scheduling scheduling) {
         this.service = service;
         this.applicationId = applicationId;
         this.control = control;
-        this.changelogId = changelogId;
+        this.monitor = monitor;
         this.scheduling = scheduling;
     }
 
@@ -63,7 +62,8 @@ public final class ContextWriter {
 
     private StoredContext createContext(DefinitionHistory history, boolean isIntent) {
         return new StoredContext(
-                changelogId.get(),
+                monitor.getDescription().clusterId(),
+                monitor.getChangelog().id(),
                 control.getReplacedChangelogs().stream().sorted().toList(),
                 history,
                 isIntent);

@@ -3,6 +3,7 @@ package dev.attest.snapshot;
 import dev.attest.control.DefinitionHistory;
 import dev.attest.objectstore.ObjectContent;
 import dev.attest.objectstore.ObjectStore;
+import dev.attest.store.TaskIdentity;
 import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.RecordCodec;
 import java.io.IOException;
@@ -19,11 +20,16 @@ import java.util.regex.Pattern;
  * @param isIntent whether it was written before the proposal of the last definition, which can have failed
  */
 public record StoredContext(
-        UUID changelogId, List<UUID> replacedChangelogs, DefinitionHistory history, boolean isIntent) {
+        String clusterId,
+        UUID changelogId,
+        List<UUID> replacedChangelogs,
+        DefinitionHistory history,
+        boolean isIntent) {
     private static final Pattern NAME = Pattern.compile(StoredTask.CHANGELOG_ID_PATTERN + "-\\d+(-intent)?");
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Encoded(UUID changelogId, List<UUID> replacedChangelogs, byte[] history, boolean isIntent) {}
+    private record Encoded(
+            String clusterId, UUID changelogId, List<UUID> replacedChangelogs, byte[] history, boolean isIntent) {}
 
     private static final RecordCodec<Encoded> CODEC = new RecordCodec<>(Encoded.class);
 
@@ -35,8 +41,8 @@ public record StoredContext(
     public void writeTo(ObjectStore store, String applicationId) throws IOException {
         store.putObject(
                 formatPrefix(applicationId) + changelogId + "-" + history.getLength() + (isIntent ? "-intent" : ""),
-                ObjectContent.fromBytes(
-                        CODEC.encode(new Encoded(changelogId, replacedChangelogs, history.encode(), isIntent))));
+                ObjectContent.fromBytes(CODEC.encode(
+                        new Encoded(clusterId, changelogId, replacedChangelogs, history.encode(), isIntent))));
     }
 
     /** Blocks. */
@@ -50,6 +56,7 @@ public record StoredContext(
             try (InputStream input = store.openObject(object.getKey(), 0, object.getValue())) {
                 Encoded encoded = CODEC.decode(input.readAllBytes());
                 contexts.add(new StoredContext(
+                        encoded.clusterId,
                         encoded.changelogId,
                         encoded.replacedChangelogs,
                         DefinitionHistory.decode(encoded.history),
@@ -66,8 +73,12 @@ public record StoredContext(
         return contexts;
     }
 
-    /** Returns whether this is of the changelog {@code id}, or of one that a restore has derived from it. */
-    public boolean continuesChangelog(UUID id) {
-        return changelogId.equals(id) || replacedChangelogs.contains(id);
+    /**
+     * Returns whether this is of the changelog of {@code task}, or of one that a restore in place has derived from it. One on
+     * another cluster can be a drill's.
+     */
+    public boolean continuesChangelog(TaskIdentity task) {
+        return changelogId.equals(task.changelogTopicId())
+                || (clusterId.equals(task.clusterId()) && replacedChangelogs.contains(task.changelogTopicId()));
     }
 }

@@ -29,10 +29,12 @@ final class Blockers {
 
     private final FailedRecords failures;
     private final SnapshotCopySource snapshotSource;
+    private final PrefetchedCopy prefetchedCopy;
     private long followerPosition;
     private long followerMovedMs;
 
-    Blockers(FailedRecords failures, SnapshotCopySource snapshotSource) {
+    Blockers(FailedRecords failures, SnapshotCopySource snapshotSource, PrefetchedCopy prefetchedCopy) {
+        this.prefetchedCopy = prefetchedCopy;
         this.snapshotSource = snapshotSource;
         this.failures = failures;
     }
@@ -58,7 +60,7 @@ final class Blockers {
                                     && host.getCommitCycle().getStalledSinceMs() > host.getNowMs() - RECENT_MS))) {
                 return blockedOutput;
             }
-            return COMMIT.equals(blocker) ? describeCommit(host) : blocker;
+            return COMMIT.equals(blocker) ? describeCommit(host) : prefetchedCopy.explainBlocker(blocker);
         }
         Stall snapshotWait = snapshotSource.findBlocker();
         Stall blocker = snapshotWait != null ? snapshotWait : findOwnershipBlocker(phase, host);

@@ -1,12 +1,21 @@
 package dev.attest.task;
 
+import dev.attest.control.Definition;
+import dev.attest.control.StateDefinitions;
 import dev.attest.execution.InputPhase;
+import dev.attest.execution.OutputPartitionCounts;
+import dev.attest.runtime.Stall;
 import dev.attest.snapshot.SnapshotPrefetch;
+import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.store.CheckpointReceiver;
+import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.SnapshotCatalog;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskIdentity;
 import dev.attest.store.error.StoreException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +37,7 @@ final class PrefetchedCopy {
     private final WorkerContext context;
     private @Nullable SnapshotPrefetch prefetch;
     private SnapshotCatalog.@Nullable Entry published;
+    private @Nullable String objection;
     private long nextPollMs = Long.MIN_VALUE;
     private long placedAtMs;
     private long reservedBytes;
@@ -58,6 +68,7 @@ final class PrefetchedCopy {
                 mayHaveFiles = last == null;
                 placedAtMs = host.getNowMs();
                 published = null;
+                objection = null;
                 context.directory().deletePrefetchedFiles(partition);
             }
         } catch (CompletionException | StoreException e) {
@@ -88,6 +99,10 @@ final class PrefetchedCopy {
         if (prefetch != null && prefetch.poll()) {
             prefetch.getSnapshot().ifPresent(snapshot -> {
                 published = snapshot.entry();
+                objection = findObjection(snapshot);
+                if (objection != null) {
+                    LOGGER.error("Task {}: a failover would be refused: {}", partition, objection);
+                }
                 LOGGER.info(
                         "Task {}: prefetched and verified snapshot {} of {}, with {} bytes",
                         partition,
@@ -102,6 +117,38 @@ final class PrefetchedCopy {
             context.listener()
                     .onSnapshotStatus(partition, published == null ? -1 : Math.max(0, nowMs - published.timeMs()), 0);
         }
+    }
+
+    /** Returns why {@code attest restore} would not give {@code snapshot} to this worker, or null. */
+    private @Nullable String findObjection(StoredSnapshot snapshot) {
+        int taskCount = context.monitor().getChangelog().getPartitionCount();
+        if (snapshot.manifest().taskCount() != taskCount) {
+            return "it has " + snapshot.manifest().taskCount() + " tasks, but this one has " + taskCount;
+        }
+        CommitHeader commit = snapshot.getCommit();
+        List<StoreDefinition> stores = Objects.requireNonNull(commit.extension()).schema().stores().stream()
+                .filter(store -> !store.isInternal())
+                .toList();
+        Definition own = Definition.fromProgram(context.program());
+        return Objects.requireNonNullElseGet(
+                        StateDefinitions.parseHistory(commit),
+                        () -> new StateDefinitions(commit, stores)
+                                .inferHistory(
+                                        own,
+                                        OutputPartitionCounts.parseCounts(commit.progress())
+                                                .keySet()))
+                .findObjection(own, stores);
+    }
+
+    /** Returns {@code blocker}, which says in the case of a waiting task what would prevent its failover. */
+    @Nullable
+    Stall explainBlocker(@Nullable Stall blocker) {
+        return blocker != null && blocker.cause() == Stall.Cause.HANDOVER && objection != null
+                ? new Stall(
+                        Stall.Cause.UPGRADE_PENDING,
+                        "the workers cannot continue the other cluster's application: " + objection,
+                        blocker.durationMs())
+                : blocker;
     }
 
     private CheckpointReceiver openReceiver(byte[] manifest, TaskHost host) {

@@ -105,7 +105,11 @@ public final class Task {
         lateClaims = new LateClaims(context.ownership());
         failures = new FailedRecords(partition, context);
         reporter = new TaskReporter(
-                partition, copy, new Blockers(failures, snapshotSource), context.listener(), onTransition);
+                partition,
+                copy,
+                new Blockers(failures, snapshotSource, prefetchedCopy),
+                context.listener(),
+                onTransition);
         phase = new Closed(new Retention(copy, false, context));
         context.transfers().getStandbyOffsets().registerCopy(partition, () -> firstNeededOffset);
     }

@@ -153,12 +153,7 @@ final class ControlLoop extends Loop {
                 claim -> ClaimRemoval.startWithFence(claim, ownership, this)::pollTombstone,
                 this);
 
-        contextWriter = new ContextWriter(
-                environment.snapshots(),
-                settings.applicationId(),
-                control,
-                () -> monitor.getChangelog().id(),
-                this);
+        contextWriter = new ContextWriter(environment.snapshots(), settings.applicationId(), control, monitor, this);
         upgrades = new UpgradeCoordinator(
                 definition, ownership.writer(), control, this, nonces, stageRemoval, contextWriter::pollIntent);
         PartitionMonitor partitionMonitor = new PartitionMonitor(log, environment.clock()::getMonotonicMs);

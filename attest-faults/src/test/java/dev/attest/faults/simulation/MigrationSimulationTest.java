@@ -121,6 +121,17 @@ class MigrationSimulationTest {
     }
 
     @Test
+    void backupOfAGrownInputNeedsItsTaskCount() {
+        fixture = new MigrationFixture(1, directory);
+        Job old = startOldJob(2);
+        growInput(2);
+        Path positions = old.exportState();
+        Job next = fixture.new Job("new", "input", "output", 4, true);
+
+        assertThatThrownBy(() -> next.importBackup(positions)).hasMessageContaining("task.count=2");
+    }
+
+    @Test
     void positionsBeforeTheResultsInTheOutputNeedAnAcceptance() throws IOException {
         Job old = fixture.new Job("old", "input", "output", 2, false);
         Path stalePositions = Files.copy(writeEndPositions(), directory.resolve("stale.csv"));

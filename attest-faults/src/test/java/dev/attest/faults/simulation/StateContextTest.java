@@ -22,11 +22,14 @@ import dev.attest.recovery.Recovery;
 import dev.attest.recovery.Repin;
 import dev.attest.recovery.Resume;
 import dev.attest.runtime.SnapshotSettings;
+import dev.attest.runtime.Stall;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -343,15 +346,47 @@ class StateContextTest {
         first.runVersion();
         takeLastSnapshot();
         loseEverything();
-        first.region.getCluster().getGroupOffsets().clear();
-        first.region.getCluster().expireTransactionalIds();
-        getOutput().deleteBefore(getOutput().getOffsets().end());
+        expireEvidence();
 
         first.startWorker();
         assertThat(first.region.environment.readHalts().get(0).reason()).contains("has a snapshot of an earlier run");
 
         first.restore(/* isFailover= */ false);
         assertThat(first.processRecord()).isEqualTo("[11]");
+    }
+
+    @Test
+    @KnownBug("the halts of the first start")
+    void firstStartOnAnEmptyDiskHaltsWithoutAStore() {
+        bucket.setSettings(process -> SnapshotSettings.DEFAULT);
+        first.runVersion();
+        loseEverything();
+        expireEvidence();
+
+        first.startWorker();
+
+        assertThat(first.region.environment.readHalts())
+                .as("the halts of the first start")
+                .isNotEmpty();
+    }
+
+    @Test
+    void snapshotFromBeforeAResetDoesNotHaltTheFirstStart() {
+        first.runVersion();
+        takeLastSnapshot();
+        loseEverything();
+        expireEvidence();
+        first.region.getCluster().setStateFlag(false);
+
+        first.startWorker();
+
+        assertThat(first.processRecord()).isEqualTo("[11]");
+    }
+
+    private void expireEvidence() {
+        first.region.getCluster().getGroupOffsets().clear();
+        first.region.getCluster().expireTransactionalIds();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
     }
 
     private void eraseKey() {
@@ -443,6 +478,7 @@ class StateContextTest {
         takeLastSnapshot();
         VersionedRegion second = new VersionedRegion(template);
         second.startWorker(HELD_INPUT, MIGRATED_STORE);
+        assertThat(second.region.fleet.hasStall(Stall.Cause.HANDOVER)).isTrue();
 
         failOver(second);
 
@@ -470,6 +506,9 @@ class StateContextTest {
         takeLastSnapshot();
         VersionedRegion second = new VersionedRegion(template);
         second.startWorker(HELD_INPUT, SHORT_WINDOW);
+        assertThat(second.region.fleet.listCopies(0))
+                .singleElement()
+                .satisfies(copy -> assertThat(copy.stall().detail()).contains("has had a window of 2592000 s"));
         first.stopWorker();
         assertThatThrownBy(() -> second.restore(/* isFailover= */ true))
                 .hasMessageContaining("has had a window of 2592000 s");
@@ -478,6 +517,41 @@ class StateContextTest {
         failOver(second);
 
         assertThat(second.processRecord()).isEqualTo("[21]");
+    }
+
+    @Test
+    void deploymentAfterADrillIsNoPartOfTheHistory() {
+        first.runVersion(EXTRA_STORE);
+        takeLastSnapshot();
+        Map<String, byte[]> objects = new TreeMap<>(bucket.objects);
+        VersionedRegion drill = new VersionedRegion(template);
+        drill.startWorker(HELD_INPUT, EXTRA_STORE);
+        failOver(drill);
+        drill.startWorker(HELD_INPUT, DROPPED_STORE);
+        drill.stopWorker();
+        bucket.objects.keySet().removeIf(key -> !objects.containsKey(key) && !key.contains("/contexts/"));
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+
+        failOver(second);
+
+        assertThat(second.processRecord()).isEqualTo("[11, 11]");
+    }
+
+    @Test
+    void changeAfterARestoreIsKnownToTheNextOneFromTheSameSnapshot() {
+        first.runVersion(EXTRA_STORE);
+        takeLastSnapshot();
+        failWrites(key -> !key.contains("/contexts/"));
+        loseEverything();
+        restoreCompleteState(EXTRA_STORE);
+        first.runVersion(SECOND_INPUT, EXTRA_STORE);
+        first.runVersion(EXTRA_STORE);
+        loseEverything();
+        first.startWorker(EXTRA_STORE);
+
+        assertThat(describeLosses(first.restore(/* isFailover= */ false), Loss.Kind.INCOMPLETE_STATE))
+                .anyMatch(description -> description.contains("no longer reads refunds"));
     }
 
     @Test
