@@ -11,6 +11,7 @@ import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
+import dev.attest.log.LogReader;
 import dev.attest.log.TransactionId;
 import dev.attest.log.kafka.KafkaLog;
 import java.nio.file.Path;
@@ -156,6 +157,24 @@ class ProtocolFaultIT {
             cluster.treatments = api -> new Treatment(Errors.NONE, api == ApiKeys.PRODUCE ? 2 : 1, false, 0);
             workload.waitForProgress();
             assertThatThrownBy(workload::verifyResults).hasMessageContaining("appended values");
+        }
+    }
+
+    @Test
+    void fetchesShrinkOnALinkThatIsTooSlowForTheirSize() {
+        try (VirtualCluster cluster = createCluster();
+                KafkaFixture fixture = KafkaFixture.createWithTopics(real)) {
+            Log directLog = fixture.openLog();
+            for (int index = 0; index < 10; index++) {
+                fixture.append(directLog, fixture.getInput(0), "x".repeat(50_000));
+            }
+            cluster.maxFetchBytes = 300_000;
+            fixture.settings.put("consumer.request.timeout.ms", 100);
+            try (Log log = connectLog(fixture, cluster)) {
+                CursorProbe probe = new CursorProbe(log.openReader(LogReader.Purpose.INPUT), fixture.getInput(0), 0);
+
+                await().atMost(Duration.ofMinutes(1)).until(() -> probe.drain().offset() == 10);
+            }
         }
     }
 

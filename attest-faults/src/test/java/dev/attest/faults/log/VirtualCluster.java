@@ -69,6 +69,8 @@ final class VirtualCluster implements AutoCloseable {
     final Map<Integer, View> staleViews = new ConcurrentHashMap<>();
     /** Replaces every broker's view in metadata responses, as for a client whose sources of metadata are all stale. */
     volatile @Nullable View metadataView;
+    /** A fetch response with more bytes of records never arrives, as on a link that needs longer than any timeout. */
+    volatile int maxFetchBytes = Integer.MAX_VALUE;
     /** What a deposed leader answers to a fetch. */
     volatile Errors deposedFetchError = Errors.NONE;
     /** Whether a deposed coordinator is unable to complete the previous transaction. */

@@ -121,7 +121,13 @@ final class VirtualConnection {
         if (treatment.error() != Errors.NONE && !(response instanceof FetchResponse)) {
             return request.getErrorResponse(treatment.error().exception());
         }
-        return treatment.losesResponse() ? null : response;
+        boolean isTooLarge = response instanceof FetchResponse fetched
+                && fetched.data().responses().stream()
+                                .flatMap(topic -> topic.partitions().stream())
+                                .mapToInt(FetchResponse::recordsSize)
+                                .sum()
+                        > cluster.maxFetchBytes;
+        return treatment.losesResponse() || isTooLarge ? null : response;
     }
 
     private View getLocalView() {

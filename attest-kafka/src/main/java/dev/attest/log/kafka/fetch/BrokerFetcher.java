@@ -317,6 +317,9 @@ final class BrokerFetcher {
             if (usesSession) {
                 session.handleError(DisconnectException.INSTANCE);
             }
+            if (response.wasTimedOut() && response.requestLatencyMs() >= connections.getMaxRequestTimeoutMs()) {
+                sizeLimit.recordLongestTimeout();
+            }
             handler.retryAll(demands, "no response");
             return;
         }

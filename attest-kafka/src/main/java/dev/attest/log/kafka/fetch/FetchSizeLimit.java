@@ -1,7 +1,7 @@
 package dev.attest.log.kafka.fetch;
 
 /**
- * The size of one broker's responses under a consumer quota. A broker empties a response that would exceed the quota and
+ * The size of one broker's responses under a consumer quota or on a slow link. A broker empties a response that would exceed the quota and
  * charges nothing for it, so a large fetch can lose to the small ones of other clients for ever.
  */
 final class FetchSizeLimit {
@@ -12,6 +12,11 @@ final class FetchSizeLimit {
     /** Returns the size for the next request, at most {@code maxBytes}. */
     int limitRequest(int maxBytes) {
         return (int) Math.min(maxBytes, limitBytes);
+    }
+
+    /** A response has not arrived within the longest timeout, so one of the same size would not either. */
+    void recordLongestTimeout() {
+        limitBytes = MIN_BYTES;
     }
 
     void recordResponse(long fetchedBytes, int throttleMs) {
