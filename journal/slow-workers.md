@@ -62,6 +62,8 @@ Without standbys, all tasks went to the first worker that had measured its speed
 
 ## Not covered
 
+The first three were [covered later](slow-workers-without-a-cause.md).
+
 - **Slow writes.** The time of a sync depends on the worker's own merges, so it would not compare machines. They are reported as `DISK`.
 - **A disk whose cache answers the probe,** which always reads one block.
 - **A worker that is less than three times slower,** or slow for another reason, such as its processor's remote calls.

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the degraded members: those whose speed has made input wait, while most of the others that have
- * measured theirs are much faster. A hot partition or a common overload degrades nobody (journal/slow-workers.md).
+ * measured theirs are much faster. A hot partition or a common overload degrades nobody (journal/slow-workers.md). Without a
+ * measured cause, one member at a time is degraded on trial if it falls behind at a lower rate than the others sustain.
  */
 final class DegradationDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(DegradationDetector.class);
@@ -24,9 +25,14 @@ final class DegradationDetector {
     /** For this many progress timeouts, a loss of throughput is attributed to the preceding move. */
     private static final int TRIAL_FACTOR = 3;
 
+    /** Nothing shows the recovery of such a member, so it gets tasks again after this time. */
+    private static final long UNEXPLAINED_DEGRADATION_MS = 120_000;
+
     /** The moves away from one degraded member. */
     private final class Evacuation {
         final Member donor;
+        final long startMs;
+        final boolean isUnexplained;
         final Set<Integer> partitions = new HashSet<>();
         final Set<WorkerId> receivers = new HashSet<>();
 
@@ -41,6 +47,8 @@ final class DegradationDetector {
 
         Evacuation(Member donor, long nowMs) {
             this.donor = donor;
+            startMs = nowMs;
+            isUnexplained = !getReport(donor).isBottleneck();
             confirmedMs = nowMs;
             restartTrial(nowMs);
         }
@@ -92,6 +100,11 @@ final class DegradationDetector {
     /** Until when each member whose moves were undone keeps its tasks. */
     private final Map<WorkerId, Long> exemptionEndsMs = new HashMap<>();
 
+    private final RateDeficits deficits = new RateDeficits();
+
+    /** Until then, only a measured cause degrades a member. */
+    private long nextTrialMs = Long.MIN_VALUE;
+
     DegradationDetector(MembershipContext context) {
         this.context = context;
     }
@@ -110,13 +123,23 @@ final class DegradationDetector {
                 .toList();
         exemptionEndsMs.values().removeIf(endMs -> endMs <= nowMs);
         evacuations.values().removeIf(evacuation -> evacuation.donor.isDead());
+        deficits.updateRates(liveMembers, nowMs);
         for (Member member : members) {
-            if (isDegraded(member) ? !detectRecovery(member, members, nowMs) : shouldEvacuate(member, members)) {
+            if (isDegraded(member)
+                    ? !detectRecovery(member, members, nowMs)
+                    : shouldEvacuate(member, members) || shouldStartTrial(member, nowMs)) {
                 advanceEvacuation(member, members, nowMs);
             } else {
                 finishEvacuation(member, nowMs);
             }
         }
+    }
+
+    private boolean shouldStartTrial(Member member, long nowMs) {
+        return deficits.isFallingBehind(member, nowMs)
+                && evacuations.isEmpty()
+                && nowMs >= nextTrialMs
+                && !exemptionEndsMs.containsKey(member.getId());
     }
 
     /** A member without tasks has lost them under an earlier coordinator. */
@@ -125,7 +148,7 @@ final class DegradationDetector {
         return report.isBottleneck()
                 && report.isRecent()
                 && !exemptionEndsMs.containsKey(member.getId())
-                && (report.isLagging()
+                && ((report.isLagging() && !member.isWaitFalling())
                         || member.getCopies().values().stream().noneMatch(copy -> copy.phase() == PhaseName.RUNNING))
                 && isMuchSlower(member, members);
     }
@@ -133,6 +156,14 @@ final class DegradationDetector {
     /** One result, of this member or another, returns no task. */
     private boolean detectRecovery(Member member, List<Member> members, long nowMs) {
         Evacuation evacuation = Objects.requireNonNull(evacuations.get(member.getId()));
+        if (evacuation.isUnexplained) {
+            // If a receiver still lags after the trial, the cause has moved with a task, and would visit every member.
+            boolean hasFailed = nowMs >= evacuation.trialEndMs
+                    && members.stream()
+                            .anyMatch(other -> evacuation.receivers.contains(other.getId()) && other.isLagging());
+            nextTrialMs = hasFailed ? nowMs + context.timing().scoreHalfLifeMs() : nextTrialMs;
+            return hasFailed || nowMs - evacuation.startMs >= UNEXPLAINED_DEGRADATION_MS;
+        }
         if (isMuchSlower(member, members)) {
             evacuation.confirmedMs = nowMs;
         }
@@ -163,7 +194,9 @@ final class DegradationDetector {
             LOGGER.warn(
                     "Worker {} loses its tasks to faster workers: {}",
                     member.getId(),
-                    getReport(member).speed().describeCause());
+                    evacuation.isUnexplained
+                            ? "it falls behind at a lower rate than they sustain"
+                            : getReport(member).speed().describeCause());
         }
         if (evacuation.detectAddedLag(members, nowMs)) {
             LOGGER.warn("Worker {} gets tasks again, because the workers that took them lack capacity", member.getId());

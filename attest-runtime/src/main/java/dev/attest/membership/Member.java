@@ -1,6 +1,7 @@
 package dev.attest.membership;
 
 import dev.attest.control.WorkerId;
+import dev.attest.runtime.Stall;
 import dev.attest.task.CopyReport;
 import dev.attest.task.PhaseName;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,9 @@ public final class Member {
 
     /** The shortest quarantine, in progress timeouts. */
     private static final int QUARANTINE_FACTOR = 3;
+
+    /** How long the highest reported wait counts for {@link #isWaitFalling}. */
+    private static final long PEAK_WAIT_RETENTION_MS = 5_000;
 
     /** It is dead once one of the observer's own heartbeats, sent at this time or later, returns. */
     long deadlineMs;
@@ -46,6 +51,9 @@ public final class Member {
     private long restoreProgressMs = Long.MIN_VALUE / 2;
     private long rebuildingSinceMs = Long.MAX_VALUE;
     private long laggingSinceMs = Long.MAX_VALUE;
+    private long hangingSinceMs = Long.MAX_VALUE;
+    private long peakWaitMs;
+    private long peakWaitExpiryMs;
     private long unreachableChangeMs = Long.MIN_VALUE / 2;
 
     /** The heartbeats still needed to end its last pause. A few delayed ones do not divide a silence into two. */
@@ -128,6 +136,10 @@ public final class Member {
         }
         Map<Integer, CopyReport> previousCopies = copies;
         details = next;
+        if (getWaitMs() >= peakWaitMs || nowMs >= peakWaitExpiryMs) {
+            peakWaitMs = getWaitMs();
+            peakWaitExpiryMs = nowMs + PEAK_WAIT_RETENTION_MS;
+        }
         copies = new LinkedHashMap<>();
         boolean isRebuilding = false;
         long inputLag = 0;
@@ -143,6 +155,10 @@ public final class Member {
         }
         laggingSinceMs = inputLag > MAX_CAUGHT_UP_INPUT_LAG * next.threadCount()
                 ? Math.min(laggingSinceMs, nowMs)
+                : Long.MAX_VALUE;
+        hangingSinceMs = next.copies().stream()
+                        .anyMatch(copy -> copy.stall() != null && copy.stall().cause() == Stall.Cause.PROCESSOR_HANGING)
+                ? Math.min(hangingSinceMs, nowMs)
                 : Long.MAX_VALUE;
         rebuildingSinceMs = isRebuilding ? Math.min(rebuildingSinceMs, nowMs) : Long.MAX_VALUE;
         if (Math.max(rebuildingSinceMs, restoreProgressMs)
@@ -220,6 +236,11 @@ public final class Member {
         return report == null ? 0 : report.waitMs();
     }
 
+    /** Returns whether its wait has lately fallen by a quarter, so that it catches up without a move. */
+    boolean isWaitFalling() {
+        return getWaitMs() < peakWaitMs * 3 / 4;
+    }
+
     boolean needsSpeedComparison() {
         SpeedReport report = getSpeedReport();
         return report != null && report.needsComparison();
@@ -277,6 +298,19 @@ public final class Member {
 
     long getStalledMs() {
         return heartbeat == null ? 0 : heartbeat.stalledMs();
+    }
+
+    /** Returns for how long its reports have shown a task thread that does not finish its step, which no broker explains. */
+    long getHangingMs(long nowMs) {
+        return hangingSinceMs == Long.MAX_VALUE ? -1 : nowMs - hangingSinceMs;
+    }
+
+    /** Returns whether a running task of it is stalled by anything but a backlog or its disk's writes. */
+    boolean hasExternalStall() {
+        return copies.values().stream()
+                .filter(copy -> copy.phase() == PhaseName.RUNNING)
+                .flatMap(copy -> Stream.ofNullable(copy.stall()))
+                .anyMatch(stall -> stall.cause() != Stall.Cause.BACKLOG && stall.cause() != Stall.Cause.DISK);
     }
 
     /** Returns whether it has made no progress for half of the progress timeout. */

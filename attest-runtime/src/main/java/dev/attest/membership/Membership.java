@@ -245,6 +245,7 @@ public final class Membership {
                         || slowMembers.stream().anyMatch(member -> missesFailedBroker(member, liveMembers))
                 ? nowMs
                 : commonStallMs;
+        detectHangs(liveMembers, nowMs);
         // Members leave a common stall one by one. An outage before the first echo is unknown, but its stalls are
         // reported.
         if (nowMs - commonStallMs <= progressMs / 2
@@ -259,6 +260,23 @@ public final class Membership {
                             && Math.abs(other.getStalledMs() - member.getStalledMs()) < progressMs / 2);
             if (member.getStalledMs() >= (isShared ? SHARED_STALL_FACTOR : 1) * progressMs + allowanceMs
                     && member.markStalled(nowMs)) {
+                changeCount++;
+            }
+        }
+    }
+
+    /** No broker makes a thread hang, so this verdict also holds during an outage. */
+    private void detectHangs(List<Member> liveMembers, long nowMs) {
+        long timeoutMs = context.settings().progressTimeoutMs() + computeWaitAllowanceMs();
+        List<Member> hangingMembers = liveMembers.stream()
+                .filter(member -> member.isSlow() && member.getHangingMs(nowMs) >= 0)
+                .toList();
+        if (hangingMembers.size() > liveMembers.size() / 2 || nowMs - lastOutageMs < timeoutMs) {
+            return;
+        }
+        long minHangMs = (hangingMembers.size() > 1 ? SHARED_STALL_FACTOR : 1) * timeoutMs;
+        for (Member member : hangingMembers) {
+            if (member.getHangingMs(nowMs) >= minHangMs && member.markStalled(nowMs)) {
                 changeCount++;
             }
         }

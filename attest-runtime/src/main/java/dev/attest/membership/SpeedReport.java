@@ -18,6 +18,9 @@ public record SpeedReport(Speed speed, boolean isRecent, boolean isBottleneck, l
     /** The wait from which a worker is lagging. */
     public static final long MIN_LAGGING_WAIT_MS = 1_000;
 
+    /** The wait from which a worker is compared with others, whatever its speed. */
+    static final long MIN_COMPARED_WAIT_MS = 2_000;
+
     /** A worker has recovered after this long with normal results. */
     public static final long RECOVERY_MS = 10_000;
 
@@ -32,7 +35,7 @@ public record SpeedReport(Speed speed, boolean isRecent, boolean isBottleneck, l
 
     /** Returns whether the workers that could take its tasks should measure their speed. */
     boolean needsComparison() {
-        return isBottleneck || (speed.isSlow() && waitMs >= MIN_SUSPECT_WAIT_MS);
+        return isBottleneck || waitMs >= MIN_COMPARED_WAIT_MS || (speed.isSlow() && waitMs >= MIN_SUSPECT_WAIT_MS);
     }
 
     /** Returns whether {@code next} starts a comparison or answers one. */

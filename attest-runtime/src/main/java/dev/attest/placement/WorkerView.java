@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockedPartitions the tasks whose copies on it are quarantined
  * @param isCutOff whether it has missed a broker for long enough to lose its stalled tasks
  * @param isCatchingUp whether it has recently fallen behind with its input
- * @param isDegraded whether its {@code speed} is a bottleneck that most other workers do not have
+ * @param isDegraded whether it is a bottleneck that most other workers are not
  * @param leavingMs for how long it has been {@link Status#LEAVING}, or 0
  */
 record WorkerView(
@@ -83,12 +83,13 @@ record WorkerView(
                 && copies.values().stream().anyMatch(copy -> copy.isRestoringOrWarmingUp() && !copy.isRebuilding());
     }
 
+    /** {@code other} is degraded. If it has no bottleneck, no measurement shows its cause, and any speed is better. */
     boolean isMuchFasterThan(WorkerView other) {
         return speed != null
                 && speed.isRecent()
                 && other.speed != null
-                && other.speed.isRecent()
-                && speed.speed().isMuchFasterThan(other.speed.speed());
+                && (!other.speed.isBottleneck()
+                        || (other.speed.isRecent() && speed.speed().isMuchFasterThan(other.speed.speed())));
     }
 
     boolean missesBroker() {

@@ -46,6 +46,7 @@ final class ModelApplication {
     int ownerChangeCount;
     int placementCount;
     int offsetLookupCount;
+    int directProbeCount;
     int fenceCount;
 
     /** The peer networks of all processes, if {@link #hasPeerNetwork}, and the statuses of all endpoint records. */
@@ -156,6 +157,7 @@ final class ModelApplication {
         ownerChangeCount = 0;
         placementCount = 0;
         offsetLookupCount = 0;
+        directProbeCount = 0;
         fenceCount = 0;
         leaderHeartbeatAuthors.clear();
         endpointStatuses.clear();

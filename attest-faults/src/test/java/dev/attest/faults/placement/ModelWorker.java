@@ -85,6 +85,10 @@ final class ModelWorker extends Loop {
     long extraInputLag;
 
     long stalledSinceMs = Long.MAX_VALUE;
+
+    /** Whether the stall is that of a thread which does not finish its step. */
+    boolean isHanging;
+
     long cpuNanos;
     long maxStepNanos;
 
@@ -220,6 +224,9 @@ final class ModelWorker extends Loop {
     }
 
     private Stall findStall(int partition, Copy copy) {
+        if (isHanging && copy.claim != null) {
+            return new Stall(Stall.Cause.PROCESSOR_HANGING, "", getNowMs() - stalledSinceMs);
+        }
         if (application.hasChangingStalls && getNowMs() / 200 % 2 == 0) {
             return new Stall(Stall.Cause.BACKLOG, "", 1_000);
         }
@@ -255,11 +262,12 @@ final class ModelWorker extends Loop {
 
     private Map<Integer, Supplier<CompletableFuture<?>>> createBrokerProbes() {
         Map<Integer, Supplier<CompletableFuture<?>>> probes = new TreeMap<>();
-        application.directlyProbedBrokers.forEach(broker -> probes.put(
-                broker,
-                () -> cutTimesMs.containsKey(broker)
-                        ? CompletableFuture.failedFuture(new LogException("unreachable", null))
-                        : CompletableFuture.completedFuture(null)));
+        application.directlyProbedBrokers.forEach(broker -> probes.put(broker, () -> {
+            application.directProbeCount++;
+            return cutTimesMs.containsKey(broker)
+                    ? CompletableFuture.failedFuture(new LogException("unreachable", null))
+                    : CompletableFuture.completedFuture(null);
+        }));
         return probes;
     }
 

@@ -2,10 +2,12 @@ package dev.attest.faults.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -174,5 +176,35 @@ class UnreachableBrokerTest {
         application.scheduler.runFor(60_000);
 
         assertThat(application.placementCount).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void hangingWorkerLosesItsTasksWhileNoWorkerReachesABroker(int seed) {
+        ModelApplication application = startApplication(seed, 3, 1);
+        ModelWorker victim = application.getOwner(0);
+        application.listLiveWorkers().forEach(worker -> cutOff(application, worker, 1));
+        victim.stalledSinceMs = application.scheduler.getMonotonicMs();
+        victim.isHanging = true;
+
+        assertThat(application.waitUntil(() -> application.getOwner(0) != victim))
+                .isBetween(10_000L, 15_000L);
+    }
+
+    @Test
+    @KnownBug("probes with 12 brokers")
+    void brokersWithoutPartitionsAddFewProbesDuringAnOutage() {
+        assertThat(countProbesDuringAnOutage(12))
+                .as("probes with 12 brokers")
+                .isLessThan(countProbesDuringAnOutage(BROKER_COUNT) * 3 / 2);
+    }
+
+    private static int countProbesDuringAnOutage(int brokerCount) {
+        ModelApplication application = startApplication(1, 3, 1);
+        application.directlyProbedBrokers =
+                IntStream.range(0, brokerCount).boxed().toList();
+        application.listLiveWorkers().forEach(worker -> cutOff(application, worker, 1));
+        application.scheduler.runFor(25_000);
+        return application.offsetLookupCount + application.directProbeCount;
     }
 }

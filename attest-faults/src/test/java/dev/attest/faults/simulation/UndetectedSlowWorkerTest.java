@@ -2,7 +2,6 @@ package dev.attest.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.runtime.Speed;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +19,6 @@ class UndetectedSlowWorkerTest extends EvenLoadTestBase {
     }
 
     @Test
-    @KnownBug(LONGEST_WAIT)
     void tasksLeaveAWorkerWithASlowProcessor() {
         startHealthyLoad();
 
@@ -31,7 +29,6 @@ class UndetectedSlowWorkerTest extends EvenLoadTestBase {
     }
 
     @Test
-    @KnownBug(LONGEST_WAIT)
     void tasksLeaveAWorkerThatIsLessThanThreeTimesSlower() {
         inputIntervalMs = 75;
         startHealthyLoad();
@@ -43,7 +40,6 @@ class UndetectedSlowWorkerTest extends EvenLoadTestBase {
     }
 
     @Test
-    @KnownBug(LONGEST_WAIT)
     void tasksLeaveAWorkerWithSlowWrites() {
         memtableBytes = 200;
         startHealthyLoad();
