@@ -3,6 +3,7 @@ package dev.attest.faults.chaos;
 import static dev.attest.faults.chaos.Waits.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.attest.Attest;
 import dev.attest.RunningWorker;
@@ -14,6 +15,7 @@ import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.TransientException;
 import dev.attest.config.AttestConfig;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.faults.process.Transactions;
 import dev.attest.harness.cluster.BrokerOptions;
@@ -277,6 +279,28 @@ class FailedRecordIT {
             }
         } finally {
             hangEnd.countDown();
+        }
+    }
+
+    @Test
+    @KnownBug("results after the hang has ended")
+    void recordOfAHangThatOutlastsItsWorkerIsRetried() {
+        createTopics("outlasting");
+        progressTimeoutMs = 2_000;
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            sendValues(0, "first", "hang", "last");
+            waitForFailure("an earlier call timed out");
+        } finally {
+            hangEnd.countDown();
+        }
+
+        try (RunningWorker unused = startWorker(createBuilder().build())) {
+            sendValues(1, "next owner");
+            waitUntil(() -> assertThat(readValues("output")).contains("next owner"));
+            await().atMost(Duration.ofSeconds(10))
+                    .untilAsserted(() -> assertThat(readValues("output"))
+                            .as("results after the hang has ended")
+                            .contains("hang", "last"));
         }
     }
 

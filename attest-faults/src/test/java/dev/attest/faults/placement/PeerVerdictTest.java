@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord.Endpoint;
 import dev.attest.control.ControlRecord.Endpoint.Status;
+import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import dev.attest.testkit.simulation.SimulatedPeerNetwork.Fault;
 import java.util.List;
@@ -259,5 +260,15 @@ class PeerVerdictTest {
                 .allMatch(
                         partition -> reader.control.getTask(partition).claims().isEmpty());
         assertThat(application.fenceCount).isPositive();
+    }
+
+    @Test
+    @KnownBug("fences after a short pause")
+    void firstShortPauseFencesNoWorker() {
+        ModelApplication application = ModelApplication.startWithPeers(1, 24, 4, 1);
+
+        pauseWorker(application, application.findOrdinaryWorker(), 450);
+
+        assertThat(application.fenceCount).as("fences after a short pause").isZero();
     }
 }

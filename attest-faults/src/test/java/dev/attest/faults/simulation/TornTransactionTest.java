@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.OutputIndex;
@@ -141,6 +142,22 @@ class TornTransactionTest extends LoadedFleetTestBase {
         runFor(MARKER_REPAIR_DURATION_MS);
 
         assertOneResultPerInput();
+    }
+
+    @Test
+    @KnownBug("stable offset without the ACL")
+    void missingOutputMarkerIsRestoredWithOnlyTheRequiredAcls() {
+        stopWorkerAfterCommit();
+        environment.cluster().denyMarkerWrites();
+        getOutput().loseLastMarker();
+        long endOffset = getOutput().getOffsets().end();
+        restartWorker();
+
+        runFor(MARKER_REPAIR_DURATION_MS);
+
+        assertThat(getOutput().getLastStableOffset())
+                .as("stable offset without the ACL")
+                .isGreaterThan(endOffset);
     }
 
     /** With several tasks, the one that checks the output partition has no record of the transaction. */

@@ -94,6 +94,7 @@ public final class SimulatedCluster {
     private boolean isRequiringMarkerWait;
     private long tombstoneRetentionMs = Long.MAX_VALUE;
     private boolean isOmittingOutputIndexes;
+    private boolean isDenyingMarkerWrites;
     private boolean isOmittingChangelogHeaders;
 
     public SimulatedCluster(Scheduler scheduler) {
@@ -544,5 +545,14 @@ public final class SimulatedCluster {
 
     boolean isOmittingOutputIndexes() {
         return isOmittingOutputIndexes;
+    }
+
+    /** Takes the ACL Alter on the cluster from all clients. */
+    public void denyMarkerWrites() {
+        isDenyingMarkerWrites = true;
+    }
+
+    boolean isDenyingMarkerWrites() {
+        return isDenyingMarkerWrites;
     }
 }

@@ -409,6 +409,10 @@ public final class SimulatedLog implements Log {
 
     @Override
     public CompletableFuture<Void> writeCommitMarker(TopicPartition partition, TransactionId transaction) {
+        if (cluster.isDenyingMarkerWrites()) {
+            return CompletableFuture.failedFuture(
+                    new LogException("Writing a marker needs the ACL Alter on the cluster", null));
+        }
         return connection
                 .call(
                         new Route(Route.Kind.ADMIN, partition),
