@@ -139,7 +139,7 @@ public final class ApplicationBuilder {
 
     /**
      * Orders the repartition stages, and makes them wait for an idle partition until the brokers' clock is {@code maxDelay}
-     * past a record's time. The default is zero. Results depend only on the input if no record arrives later than that.
+     * past a record's time. The default is 5 s. Results depend only on the input if no record arrives later than that.
      *
      * @param maxDelay the longest time from a record's timestamp to its arrival in an input
      */

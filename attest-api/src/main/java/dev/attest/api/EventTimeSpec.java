@@ -20,6 +20,14 @@ public record EventTimeSpec(
         Map<Topic<?, ?>, Duration> feedbackDelays,
         @Nullable Duration maxDelay,
         boolean requiresDeterminism) {
+    /** Covers the batching, the retries and the clock error of a healthy producer ({@code journal/default-max-delay.md}). */
+    public static final Duration DEFAULT_MAX_DELAY = Duration.ofSeconds(5);
+
     /** Declares nothing. */
     public static final EventTimeSpec DEFAULT = new EventTimeSpec(Map.of(), Map.of(), Map.of(), null, false);
+
+    /** Returns {@link #maxDelay}, or {@link #DEFAULT_MAX_DELAY} if that is not set. */
+    public Duration getEffectiveMaxDelay() {
+        return maxDelay == null ? DEFAULT_MAX_DELAY : maxDelay;
+    }
 }

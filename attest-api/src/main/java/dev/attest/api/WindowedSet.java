@@ -21,6 +21,8 @@ public interface WindowedSet<K, M> {
     /**
      * Like {@link #add(Object, Object, long)}, but keeps a timestamp that is later than the stream time, as one from a
      * backup can be. A pair with an earlier timestamp counts as absent.
+     *
+     * @throws IllegalArgumentException if {@code timestampMs} is 2^46 seconds or more, as a time in nanoseconds is
      */
     default boolean restorePair(K key, M member, long timestampMs) {
         return add(key, member, timestampMs);

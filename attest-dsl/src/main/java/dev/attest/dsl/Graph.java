@@ -1,5 +1,6 @@
 package dev.attest.dsl;
 
+import dev.attest.api.EventTimeSpec;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.KeyValueSpec;
@@ -198,7 +199,7 @@ final class Graph {
         }
         boolean hasStage = callers.stream()
                 .anyMatch(caller -> caller.input() != null && outputs.containsKey(identifyTopic(caller.input())));
-        return needsOrder && hasStage ? builder.setMaxDelay(Duration.ZERO) : builder;
+        return needsOrder && hasStage ? builder.setMaxDelay(EventTimeSpec.DEFAULT_MAX_DELAY) : builder;
     }
 
     private List<Caller> sortCallers() {

@@ -88,6 +88,20 @@ class KStreamTest {
     }
 
     @Test
+    void globalJoinFindsTheRowOfTheSameTimestamp() {
+        input.leftJoin("rows", builder.globalTable(OTHER), (key, value) -> key, (value, row) -> value + row)
+                .to(OUTPUT);
+        TestDriver driver = new TestDriver(builder.build(), 2);
+
+        for (int index = 0; index < 4; index++) {
+            driver.send(INPUT, "key", "a", index);
+            driver.send(OTHER, "key", Integer.toString(index), index);
+        }
+
+        assertThat(readLines(driver, OUTPUT)).containsExactly("key=a0@0", "key=a1@1", "key=a2@2", "key=a3@3");
+    }
+
+    @Test
     void streamJoinsATableOfAnotherKey() {
         KTable<String, String> table = builder.stream(OTHER)
                 .map((key, value) -> KeyValue.pair(value, key))

@@ -176,8 +176,7 @@ public final class ApplicationProgram implements Program {
 
     @Override
     public long getMaxDelayMs() {
-        Duration maxDelay = application.eventTime().maxDelay();
-        return maxDelay == null ? 0 : maxDelay.toMillis();
+        return application.hasOrderedStages() ? application.eventTime().getEffectiveMaxDelay().toMillis() : 0;
     }
 
     @Override

@@ -43,7 +43,8 @@ final class Callers {
             if (input.getChecks().isRepartitionStage()) {
                 stages.add(new StageCaller(
                         new StageInput(input, application, committed, context),
-                        index,
+                        input.getQueue(),
+                        isTableStage(input, application) ? index - sortedInputs.size() : index,
                         inputs,
                         clock,
                         application
@@ -76,6 +77,12 @@ final class Callers {
                 .sorted(Comparator.comparing(input ->
                         input.getMode() != InputMode.MERGED || input.getChecks().isRepartitionStage()))
                 .toList();
+    }
+
+    /** Such a stage gets a negative index: its rows precede all records of their time, and no other input's stored index changes. */
+    private static boolean isTableStage(InputRunner<?, ?> stage, Application application) {
+        return stage.getBinding().findMaterializedStore() != null
+                && !application.eventTime().feedbackDelays().containsKey(stage.getBinding().topic());
     }
 
     private static Optional<String> findMaterializedNode(InputCaller caller) {

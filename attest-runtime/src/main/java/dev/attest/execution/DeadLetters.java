@@ -27,11 +27,11 @@ public final class DeadLetters {
         this.outputs = outputs;
     }
 
-    void addRecord(ConsumerRecord<byte[], byte[]> record, String cause) {
+    void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable String defect, String cause) {
         writeCopy(
                 record,
-                null,
-                cause,
+ defect,
+ cause,
                 (key, value, headers) -> outputs.addRecord(
                         destination, key, value, destination.limitTimestamp(record.timestamp()), headers));
     }

@@ -24,6 +24,7 @@ final class IdleFloors {
     private static final long MAX_READING_INTERVAL_MS = 250;
 
     private final List<SourceCaller> sources;
+    private final List<StageCaller> stages;
     private final long maxDelayMs;
     private final @Nullable IdleTime idleTime;
     private final LogQueries queries;
@@ -39,10 +40,10 @@ final class IdleFloors {
     private long readingStartMs = Long.MIN_VALUE;
     private long brokerTimeMs;
 
-    IdleFloors(Application application, List<SourceCaller> sources, TaskTime time, ExecutionContext context) {
-        this.sources = sources;
-        maxDelayMs = Objects.requireNonNullElse(application.eventTime().maxDelay(), Duration.ZERO)
-                .toMillis();
+    IdleFloors(Application application, Callers callers, TaskTime time, ExecutionContext context) {
+        sources = callers.sources;
+        stages = callers.stages;
+        maxDelayMs = application.eventTime().getEffectiveMaxDelay().toMillis();
         idleTime = application.maxIdleDelay() == null
                 ? null
                 : new IdleTime(application.maxIdleDelay(), List.of(), null, time, context);
@@ -109,11 +110,19 @@ final class IdleFloors {
 
     /** Starts the requests that are due. */
     void requestFloors(LogicalTime stopTime) {
+        for (SourceCaller source : sources) {
+            if (source.getBlockedTimestampMs() >= 0 && awaitedTime.isBefore(LogicalTime.fromTimestamp(source.getBlockedTimestampMs()))) {
+                awaitedTime = LogicalTime.fromTimestamp(source.findLatestFetchedTimeMs());
+            }
+        }
         Watermarks watermarks = queries.getWatermarks();
         LogicalTime goal =
                 LogicalTime.max(awaitedTime, watermarks.getHighestTime()).toNextRound();
         if (stopTime.isBefore(LogicalTime.MAX)) {
             goal = stopTime;
+        }
+        for (StageCaller stage : stages) {
+            requestStageFloor(stage, LogicalTime.min(goal, stage.getWatermark()));
         }
         LogicalTime floor = null;
         for (SourceCaller source : sources) {
@@ -131,6 +140,18 @@ final class IdleFloors {
                 // Once one task has begun, time waits for all, or its backlog would make the others' records late.
                 source.raiseFloor(floor);
                 queries.scheduleWakeup(0);
+            }
+        }
+    }
+
+    /** The watermark limits a stage's time, so its floor need not stop at {@code goal}. */
+    private void requestStageFloor(StageCaller stage, LogicalTime goal) {
+        if (stage.needsFloor(goal)) {
+            LogicalTime floor = LogicalTime.max(
+                    computeFloor(goal),
+                    LogicalTime.fromTimestamp(Math.max(0, queries.getBrokerTimeLowerBoundMs()) - maxDelayMs));
+            if (stage.needsFloor(floor)) {
+                stage.requestFloor(floor);
             }
         }
     }

@@ -65,14 +65,19 @@ final class InputPartitions {
         }
     }
 
-    /** Returns why the record with {@code key} must not be processed here, or null. */
+    /** Returns why the record with {@code key} must not be processed here, or null. {@code sharedHashes} fit the keys of all tasks. */
     @Nullable
-    String findMisrouting(PartitionerEvidence evidence, byte[] key) {
-        if (!needsKnownPartitioner || evidence.isRefuted() || evidence.hasCandidateFor(key)) {
+    String findMisrouting(PartitionerEvidence evidence, List<Partitioner> sharedHashes, byte[] key) {
+        if (!needsKnownPartitioner || evidence.isRefuted()) {
             return null;
         }
-        Partitioner hash = evidence.getCandidates().get(0);
-        return "the record is misrouted: the earlier keys of its task agree with partitioner " + hash
+        List<Partitioner> common = evidence.getCandidates().stream().filter(sharedHashes::contains).toList();
+        List<Partitioner> hashes = common.isEmpty() ? evidence.getCandidates() : common;
+        if (!evidence.listContradicted(key).containsAll(hashes)) {
+            return null;
+        }
+        Partitioner hash = hashes.get(0);
+        return "the record is misrouted: the earlier keys agree with partitioner " + hash
                 + ", which puts its key in partition " + hash.selectPartition(key, partitionCount)
                 + ". Its producer can have used a partition count that is no multiple of " + taskCount;
     }

@@ -227,6 +227,7 @@ final class InputRunner<K, V> {
         scope.getTransaction().commit();
         scope.getOutputs().releaseHeaders();
         queue.removeFirst();
+        lookups.endRecord();
         processor.isPriorityDeclined = false;
         return outcome instanceof Removal;
     }
@@ -534,7 +535,7 @@ final class InputRunner<K, V> {
                 if (deadLetters == null) {
                     throw new IllegalStateException("the application has no dead-letter topic");
                 }
-                deadLetters.addRecord(queue.getRecords().get(queue.getFirstIndex()), removal.reason());
+                deadLetters.addRecord(queue.getRecords().get(queue.getFirstIndex()), queue.getRecords().getDefect(), removal.reason());
             } catch (RecordTooLargeException | InvalidRecordException | IllegalStateException e) {
                 scope.getTransaction().discardWrites();
                 throw prepareRetry(

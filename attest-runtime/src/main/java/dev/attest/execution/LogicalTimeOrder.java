@@ -69,7 +69,7 @@ final class LogicalTimeOrder implements CallOrder {
         progress = new TaskProgress(
                 callers, committed, context.progress(), scope.getTime().getDeferrals());
         sender = new StageSender(scope.getTransaction(), progress, application.eventTime(), context);
-        floors = new IdleFloors(application, callers.sources, scope.getTime(), context);
+        floors = new IdleFloors(application, callers, scope.getTime(), context);
         reader = new StageReader(
                 callers.stages.stream().map(StageCaller::getInput).toList(), clock);
         versions = new RowVersions(context.state().getKeyValueStore(BufferKeys.STORE.name()), scope.getTransaction());
@@ -361,8 +361,7 @@ final class LogicalTimeOrder implements CallOrder {
         if (awaited == null) {
             return null;
         }
-        String description = awaited instanceof StageCaller stage
-                ? queries.getWatermarks().describeWait(stage.getTopic())
+        String description = awaited instanceof StageCaller stage && !stage.isLimitedByFloor() ? queries.getWatermarks().describeWait(stage.getTopic())
                 : "event time waits until " + awaited.getNode()
                         + " has a later record, or has none and the brokers' clock"
                         + " less the maximum delay has passed the next call";
@@ -385,8 +384,9 @@ final class LogicalTimeOrder implements CallOrder {
                 }
             }
         }
-        return callers.stages.stream()
-                .filter(stage -> !stage.getInput().isEmpty())
+        return Stream.<Caller>concat(
+                        callers.sources.stream().filter(source -> source.getBlockedTimestampMs() >= 0),
+                        callers.stages.stream().filter(stage -> !stage.getInput().isEmpty()))
                 .findFirst()
                 .orElse(null);
     }

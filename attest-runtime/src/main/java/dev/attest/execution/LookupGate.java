@@ -14,6 +14,8 @@ final class LookupGate {
     /** An order that prepares its records again after each wait must still advance. */
     private boolean hasWaited;
 
+    private boolean isWaiting;
+
     LookupGate(ExecutionContext context) {
         this.context = context;
     }
@@ -23,6 +25,7 @@ final class LookupGate {
         CompletableFuture<?> completion = hasWaited ? null : context.state().startLookups();
         if (completion != null) {
             hasWaited = true;
+            isWaiting = true;
             long deadlineMs = context.clock().getMonotonicMs() + TIMEOUT_MS;
             var unused = completion.thenRun(context.wakeup());
             throw new PendingAnswerException(
@@ -34,11 +37,16 @@ final class LookupGate {
 
     /** Returns whether the last exception of a record came from {@link #startLookups}. */
     boolean isWaiting() {
-        return hasWaited;
+        return isWaiting;
     }
 
     /** Precedes each call for a record. */
     void endWait() {
+        isWaiting = false;
+    }
+
+    /** Follows the removal of a record. A retry of the same record starts no second wait, which would discard its state. */
+    void endRecord() {
         hasWaited = false;
     }
 }

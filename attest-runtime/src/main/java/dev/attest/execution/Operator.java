@@ -88,7 +88,7 @@ final class Operator {
         if (found == null && !possibleSchedulers.isEmpty()) {
             // A tie does not count, because the handler can hold the watermark of such an input at its own time.
             found = findLowerHead(
-                    possibleSchedulers, new OrderKey(first.getHead().time(), 0));
+                    possibleSchedulers, new OrderKey(first.getHead().time(), Integer.MIN_VALUE));
         }
         return found == null && mergedSources != null ? mergedSources.findEarlierBacklog(first.getHead()) : found;
     }

@@ -59,10 +59,7 @@ final class PartitionerEvidence {
                 .toList();
     }
 
-    /** Returns whether a candidate would remain after {@link #addKey}. */
-    boolean hasCandidateFor(byte[] key) {
-        return listContradicted(key).size() < candidates.size();
-    }
+    
 
     void addKey(byte[] key) {
         if (!tryAddKey(key)) {

@@ -90,6 +90,10 @@ final class PendingMembers extends RecordTransaction.Participant implements Wind
 
     /** A pair is added again only with a later timestamp. */
     void add(ByteSlice key, ByteSlice member, long timestampSeconds) {
+        if (timestampSeconds > MAX_TIMESTAMP_SECONDS) {
+            throw new IllegalArgumentException("the timestamp of a windowed set's pair is " + timestampSeconds
+                    + " s; the limit is " + MAX_TIMESTAMP_SECONDS + " s. Pass it in milliseconds");
+        }
         transaction.countWrite((long) key.getLength() + member.getLength());
         if (hasAdditions()) {
             moveOnlyPairToMap().put(new Pair(key.toByteArray(), member.toByteArray()), timestampSeconds);

@@ -1,5 +1,7 @@
 package dev.attest.execution;
 
+import dev.attest.program.PartitionerCandidates;
+import java.util.List;
 import dev.attest.api.Partitioner;
 import dev.attest.program.ExecutionContext;
 import dev.attest.runtime.Request;
@@ -24,6 +26,20 @@ final class ResizeGate {
         this.context = context;
         evidence = new PartitionerEvidence(ATTRIBUTE_PREFIX + partitions.getTopic(), context.partition(), taskCount);
         evidence.loadAttribute(context.progress().attributes());
+    }
+
+    /**
+     * Removes from the application's candidates each hash that fits no input of this task, so that a task with few keys can use the
+     * evidence of the others. The last candidate stays, because only {@link #checkEvidence} decides that none fits.
+     */
+    static void shareEvidence(List<ResizeGate> gates, PartitionerCandidates shared) {
+        List<Partitioner> hashes = gates.isEmpty() ? List.of() : shared.getHashes();
+        if (hashes.size() > 1) {
+            List<Partitioner> remaining = hashes.stream()
+                    .filter(hash -> gates.stream().anyMatch(gate -> gate.evidence.getCandidates().contains(hash)))
+                    .toList();
+            var unused = !remaining.isEmpty() && remaining.size() < hashes.size() && shared.pollSeed(remaining);
+        }
     }
 
     /** Precedes each slice. A task without a known partitioner tells all workers, so that no task reads an added partition. */
@@ -52,7 +68,7 @@ final class ResizeGate {
             return null;
         }
         confirmation.requireAnswer();
-        String misrouting = partitions.findMisrouting(evidence, key);
+        String misrouting = partitions.findMisrouting(evidence, context.queries().getPartitionerCandidates().getHashes(), key);
         if (misrouting == null) {
             evidence.addKey(key);
         }

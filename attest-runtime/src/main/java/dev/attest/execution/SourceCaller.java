@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import java.util.Arrays;
 import dev.attest.api.InputMode;
 import dev.attest.api.TransientException;
 import dev.attest.log.Cursor;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An input that is no stage. A record's time is the largest valid timestamp of its partition so far, or the partition's
  * <em>floor</em> if that is higher. The floor lets time pass a partition without records. If the task has several partitions
- * of the input, they are merged by timestamp and then count as one.
+ * of the input, they are merged by timestamp and then count as one. A record then also waits for a floor of each empty one.
  */
 final class SourceCaller extends InputCaller {
     /** {@code floor} was computed before {@code endOffsets} and the {@code probe} for further partitions were requested, and applies from those offsets on. */
@@ -29,6 +30,12 @@ final class SourceCaller extends InputCaller {
     private final @Nullable MergeGroup merge;
 
     private final boolean mayBeTried;
+
+    /** For each of the {@link #partitions}, a floor that it has received while another one had a record. */
+    private final LogicalTime[] partitionFloors;
+
+    /** The timestamp of the record that waits for an empty partition, or -1. */
+    private long blockedTimestampMs = -1;
     private long maxTimestampMs;
     private long headTimestampMs;
     private LogicalTime floor;
@@ -49,12 +56,15 @@ final class SourceCaller extends InputCaller {
         partitions = MergeGroup.listPartitions(input, inputs);
         merge = partitions.size() == 1 ? null : new MergeGroup(partitions, partitions);
         mayBeTried = input.getMode() == InputMode.UNTIMED && input.getBinding().findMaterializedStore() == null;
+        partitionFloors = new LogicalTime[partitions.size()];
+        Arrays.fill(partitionFloors, LogicalTime.MIN);
         maxTimestampMs = committed == null ? 0 : committed.maxTimestampMs();
         floor = committed == null ? LogicalTime.MIN : committed.floor();
     }
 
     @Override
     boolean findHead() {
+        blockedTimestampMs = -1;
         boolean hasRecord = merge == null ? getQueue().fill() : selectPartition(merge);
         if (floorRequest != null
                 && (!hasRecord || isStopping)
@@ -73,11 +83,65 @@ final class SourceCaller extends InputCaller {
             headTimestampMs = maxTimestampMs;
         }
         if (merge != null) {
+            if (headTimestampMs > maxTimestampMs && isBlockedByEmptyPartition(merge)) {
+                blockedTimestampMs = headTimestampMs;
+                headTimestampMs = maxTimestampMs;
+                hasRecord = false;
+            }
             // The head is a promise, which must also hold for an earlier record that another partition receives later.
             recordTimestamp(headTimestampMs);
         }
         setHead(LogicalTime.max(LogicalTime.fromTimestamp(headTimestampMs), floor));
         return hasRecord;
+    }
+
+    /** Returns whether an empty partition can still receive a record before the selected one, and raises the floor to that time. */
+    private boolean isBlockedByEmptyPartition(MergeGroup group) {
+        if (getRunner().getMode() == InputMode.PRIORITY || group.isReplayActive() || isHandoverPending()) {
+            return false;
+        }
+        LogicalTime time = LogicalTime.fromTimestamp(headTimestampMs);
+        LogicalTime minFloor = findMinFloorOfEmptyPartitions();
+        if (minFloor.isBefore(time) && floorRequest != null && applyToEmptyPartitions(floorRequest)) {
+            floorRequest = null;
+            minFloor = findMinFloorOfEmptyPartitions();
+        }
+        if (!minFloor.isBefore(time)) {
+            return false;
+        }
+        raiseFloor(minFloor);
+        return true;
+    }
+
+    private LogicalTime findMinFloorOfEmptyPartitions() {
+        LogicalTime minFloor = LogicalTime.MAX;
+        for (int index = 0; index < partitions.size(); index++) {
+            if (partitions.get(index).getQueue().isEmpty()) {
+                minFloor = LogicalTime.min(minFloor, partitionFloors[index]);
+            }
+        }
+        return LogicalTime.max(minFloor, floor);
+    }
+
+    /** Returns whether each empty partition has reached its offset in {@code request}, and so has received that floor. */
+    private boolean applyToEmptyPartitions(FloorRequest request) {
+        if (!request.probe().poll()) {
+            return false;
+        }
+        boolean isComplete = true;
+        for (int index = 0; index < partitions.size(); index++) {
+            if (hasReachedOffset(index, request.endOffsets())) {
+                partitionFloors[index] = LogicalTime.max(partitionFloors[index], request.floor());
+            } else {
+                isComplete &= !partitions.get(index).getQueue().isEmpty();
+            }
+        }
+        return isComplete;
+    }
+
+    /** Returns the timestamp of the record that waits for a floor of an empty partition of this source, or -1. */
+    long getBlockedTimestampMs() {
+        return blockedTimestampMs;
     }
 
     private boolean selectPartition(MergeGroup group) {
@@ -90,15 +154,15 @@ final class SourceCaller extends InputCaller {
 
     private boolean hasReachedOffsets(List<Request<Long>> offsets) {
         for (int index = 0; index < offsets.size(); index++) {
-            if (!offsets.get(index).poll()
-                    || !partitions
-                            .get(index)
-                            .getQueue()
-                            .hasReached(offsets.get(index).getResult())) {
+            if (!hasReachedOffset(index, offsets)) {
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean hasReachedOffset(int index, List<Request<Long>> offsets) {
+        return offsets.get(index).poll() && partitions.get(index).getQueue().hasReached(offsets.get(index).getResult());
     }
 
     private InputQueue getQueue() {
@@ -151,7 +215,7 @@ final class SourceCaller extends InputCaller {
     long findLatestFetchedTimeMs() {
         return getRunner()
                 .getChecks()
-                .findLatestFetchedTimeMs(headTimestampMs, mayBeTried ? MIN_TRIAL_LEAD_MS : Long.MAX_VALUE);
+                .findLatestFetchedTimeMs(Math.max(headTimestampMs, blockedTimestampMs), mayBeTried ? MIN_TRIAL_LEAD_MS : Long.MAX_VALUE);
     }
 
     /** Reads a further batch, and returns a time that its records will reach, or -1 if there is none or a trial could discard them. */

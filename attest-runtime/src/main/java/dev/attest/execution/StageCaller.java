@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.runtime.Request;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
 import dev.attest.program.Watermarks;
@@ -14,9 +15,19 @@ final class StageCaller extends InputCaller {
     private LogicalTime watermark = LogicalTime.MIN;
     private LogicalTime promise;
 
+    /** The fetched records, whose position says from where on a floor applies. */
+    private final InputQueue fetched;
+
+    /** Other producers can write to a topic that is not managed. No watermark covers them, so it gets floors as a source does. */
+    private LogicalTime floor;
+
+    private LogicalTime requestedFloor = LogicalTime.MIN;
+    private @Nullable Request<Long> floorOffset;
+
     StageCaller(
             StageInput input,
-            int index,
+InputQueue fetched,
+ int index,
             List<InputRunner<?, ?>> inputs,
             NodeClock clock,
             @Nullable Duration feedbackDelay,
@@ -24,14 +35,35 @@ final class StageCaller extends InputCaller {
         super(input.getRunner(), index, inputs, clock);
         this.input = input;
         this.feedbackDelay = feedbackDelay;
+        this.fetched = fetched;
+        floor = input.getRunner().isManaged() || isFeedback() ? LogicalTime.MAX : LogicalTime.MIN;
         promise = committed == null ? LogicalTime.MIN : committed.promise();
     }
 
     @Override
     boolean findHead() {
+        if (floorOffset != null && floorOffset.poll() && input.getReadOffset() >= floorOffset.getResult()) {
+            floor = requestedFloor;
+            floorOffset = null;
+        }
         LogicalTime firstTime = input.getFirstTime();
-        setHead(LogicalTime.min(firstTime, watermark));
-        return firstTime.isBefore(watermark);
+        LogicalTime limit = LogicalTime.min(watermark, floor);
+        setHead(LogicalTime.min(firstTime, limit));
+        return firstTime.isBefore(limit);
+    }
+
+    boolean isLimitedByFloor() {
+        return floor.isBefore(watermark);
+    }
+
+    /** Returns whether {@link #requestFloor} could advance the floor towards {@code time}. */
+    boolean needsFloor(LogicalTime time) {
+        return floorOffset == null && floor.isBefore(time);
+    }
+
+    void requestFloor(LogicalTime time) {
+        requestedFloor = time;
+        floorOffset = fetched.requestEndOffset(null);
     }
 
     @Override

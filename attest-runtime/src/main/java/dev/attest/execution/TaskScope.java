@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.api.Partitioner;
 import dev.attest.api.Application;
 import dev.attest.api.Counter;
 import dev.attest.api.CounterSpec;
@@ -356,7 +357,7 @@ final class TaskScope implements TaskContext {
     /** See {@link InputPartitions#findMisrouting}, for the input of the current record. */
     @Nullable
     String findMisrouting(PartitionerEvidence evidence, byte[] key) {
-        return currentInput == null ? null : currentInput.getPartitions().findMisrouting(evidence, key);
+        return currentInput == null ? null : currentInput.getPartitions().findMisrouting(evidence, Partitioner.HASHES, key);
     }
 
     CoveringRequest<Boolean> getPartitionCountConfirmation() {

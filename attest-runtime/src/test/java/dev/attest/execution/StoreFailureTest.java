@@ -1,5 +1,8 @@
 package dev.attest.execution;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +55,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A failed read must never be mistaken for an absent key or for a bad record, whatever user code does with it. */
 class StoreFailureTest {
     private final StoreException failure = new CorruptionException("bad block");
+    private Supplier<Object> lookups = () -> null;
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
     private static final KeyValueSpec<String, String> TABLE =
             KeyValueSpec.of("table", Serdes.String(), Serdes.String());
@@ -108,6 +112,38 @@ class StoreFailureTest {
         assertThat(execution.drain().progress().positions()).containsEntry("input", new InputPosition(0, -1));
     }
 
+    @Test
+    void retryOfABadRecordStartsNoSecondWaitForASlowDisk() {
+        List<CompletableFuture<Void>> reads = new ArrayList<>();
+        lookups = () -> {
+            reads.add(new CompletableFuture<>());
+            return reads.get(reads.size() - 1);
+        };
+        AtomicInteger callCount = new AtomicInteger();
+        Execution execution = startExecution(task -> record -> {
+            throw new IllegalArgumentException("call " + callCount.incrementAndGet());
+        });
+        execution.setFailurePolicy(new FailurePolicy() {
+            @Override
+            public boolean isPermanent(RecordId record, Throwable cause) {
+                return true;
+            }
+
+            @Override
+            public boolean needsRetry(RecordId record) {
+                return true;
+            }
+        });
+
+        for (int step = 0; step < 10; step++) {
+            execution.processInput();
+            reads.forEach(read -> read.complete(null));
+        }
+
+        assertThat(callCount).hasValue(2);
+        assertThat(execution.drain().outputs()).extracting(ProducerRecord::topic).containsExactly("dead-letters");
+    }
+
     private Execution startExecution(Function<TaskContext, Processor<String, String>> factory) {
         Application application = Application.builder()
                 .addStore(TABLE)
@@ -136,7 +172,7 @@ class StoreFailureTest {
                 Map.of(
                         "getKeyValueStore", () -> createFake(KeyValueBuffer.class, Map.of()),
                         "getWindowedSet", () -> createFake(WindowedSetBuffer.class, Map.of()),
-                        "startLookups", () -> null,
+                        "startLookups", () -> lookups.get(),
                         "setExpiryTimeMs", () -> null));
         var topic = new LogDescription.Topic(new UUID(0, 0), List.of(0), 1 << 20);
         return new ApplicationProgram(application, "test")

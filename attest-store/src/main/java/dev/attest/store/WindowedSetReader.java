@@ -5,6 +5,9 @@ public interface WindowedSetReader {
     /** The largest sum of the lengths of a key and a member. */
     int MAX_PAIR_BYTES = 4000;
 
+    /** The largest timestamp of a pair. */
+    long MAX_TIMESTAMP_SECONDS = (1L << 46) - 1;
+
     /**
      * Returns whether the pair has a timestamp of at least {@code streamTimeSeconds - windowSeconds}, and did not expire
      * under an earlier, shorter window.

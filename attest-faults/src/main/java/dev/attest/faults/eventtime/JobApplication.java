@@ -78,18 +78,19 @@ public final class JobApplication {
     }
 
     private void applySettings(RandomJob.Settings settings) {
+        if (hasProbe) {
+            builder.addRepartition(FloorProbe.STAGE, task -> record -> {}).uses();
+        }
         Duration maxDelay = Duration.ofMillis(settings.maxDelayMs());
         if (settings.requiresDeterminism()) {
             builder.requireDeterminism(maxDelay);
-        } else if (!maxDelay.isZero()) {
+        } else if (!maxDelay.isZero() || builder.build().hasOrderedStages()) {
             builder.setMaxDelay(maxDelay);
         }
         if (settings.advancesWhenIdle()) {
             builder.advanceTimeWhenIdle(maxDelay);
         }
-        if (hasProbe) {
-            builder.addRepartition(FloorProbe.STAGE, task -> record -> {}).uses();
-        }
+        
     }
 
     private void addStore(Store store) {

@@ -1,5 +1,6 @@
 package dev.attest.store.set;
 
+import dev.attest.store.WindowedSetReader;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.FormatVersion;
@@ -24,7 +25,7 @@ record SetState(
         @Nullable BucketLayout buckets,
         boolean hasDigests) {
     /** The highest timestamp: 46 bits. */
-    static final long MAX_TIMESTAMP = (1L << 46) - 1;
+    static final long MAX_TIMESTAMP = WindowedSetReader.MAX_TIMESTAMP_SECONDS;
 
     /** The result of a lookup that finds nothing. It is below every expiry floor. */
     static final long NO_TIMESTAMP = -1;
