@@ -39,6 +39,7 @@ public final class ApplicationBuilder {
     private final Map<Topic<?, ?>, List<Resource>> inputUses = new HashMap<>();
     private final Map<String, List<Resource>> handlerUses = new HashMap<>();
     private final Map<Topic<?, ?>, Duration> feedbackDelays = new HashMap<>();
+    private final Map<String, Duration> handlerDelays = new HashMap<>();
     private final SortedMap<String, Setting> settings = new TreeMap<>();
     private @Nullable Supplier<List<Resource>> lastCallerUses;
     private @Nullable String deadLetterTopic;
@@ -199,6 +200,21 @@ public final class ApplicationBuilder {
             Function<TaskContext, LateRecordHandler<K>> lateFactory) {
         addHandlerDeclaration(spec);
         windows.add(new Application.WindowBinding<>(spec, factory, lateFactory));
+        return this;
+    }
+
+    /**
+     * Makes the timers or windows {@code spec} due {@code delay} later in stream time, for a library such as the DSL whose earlier steps
+     * deliver results that late. Their stored times and their outputs' timestamps stay the same. It applies from feature level 5 on.
+     */
+    public ApplicationBuilder delayHandler(StoreSpec spec, Duration delay) {
+        if (!(spec instanceof TimerSpec || spec instanceof WindowSpec)
+                || !declarations.contains("store " + spec.name())
+                || delay.isNegative()) {
+            throw new IllegalArgumentException("delayHandler() has store " + spec.name() + " and delay " + delay
+                    + "; expected timers or windows that were added, and 0 or more");
+        }
+        handlerDelays.compute(spec.name(), (name, previous) -> delay.isZero() ? null : delay);
         return this;
     }
 
@@ -443,6 +459,7 @@ public final class ApplicationBuilder {
                         copyUses(inputUses),
                         copyUses(handlerUses),
                         Map.copyOf(feedbackDelays),
+                        Map.copyOf(handlerDelays),
                         maxDelay,
                         requiresDeterminism),
                 Collections.unmodifiableSortedMap(new TreeMap<>(settings)),

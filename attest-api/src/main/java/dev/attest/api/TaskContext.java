@@ -16,6 +16,11 @@ public interface TaskContext {
      */
     long getStreamTimeMs();
 
+    /** Returns the time up to which {@code timers} are due: the stream time, less the delay of {@link ApplicationBuilder#delayHandler}. */
+    default long getHandlerTimeMs(TimerSpec<?> timers) {
+        return getStreamTimeMs();
+    }
+
     /**
      * Returns the time to count a timeout from. That is the stream time, unless it may be standing still: then it is at
      * least the timestamp of an {@linkplain InputMode#UNTIMED untimed} record, or the brokers' clock for a record whose

@@ -1,5 +1,6 @@
 package dev.attest.api;
 
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,20 @@ public interface WindowStore<K, V> {
      * @return false if the record is late: all its windows have closed, and nothing was updated
      */
     boolean update(K key, long timestampMs, Supplier<V> initialValue, UnaryOperator<V> updater);
+
+    /**
+     * Like {@link #update(Object, long, Supplier, UnaryOperator)}, for partial aggregates: a result of more than {@code maxValueBytes} is
+     * passed to {@code overflow} instead of being stored, and its window then has no value.
+     */
+    default boolean update(
+            K key,
+            long timestampMs,
+            Supplier<V> initialValue,
+            UnaryOperator<V> updater,
+            int maxValueBytes,
+            Consumer<V> overflow) {
+        return update(key, timestampMs, initialValue, updater);
+    }
 
     /** Returns the value so far of the open window that starts at {@code startMs}, or null. */
     @Nullable

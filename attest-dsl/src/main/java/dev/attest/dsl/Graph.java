@@ -1,8 +1,8 @@
 package dev.attest.dsl;
 
-import dev.attest.api.EventTimeSpec;
 import dev.attest.api.Application;
 import dev.attest.api.ApplicationBuilder;
+import dev.attest.api.EventTimeSpec;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioning;
 import dev.attest.api.Resource;
@@ -10,7 +10,6 @@ import dev.attest.api.StoreDescription;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowedSetSpec;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,6 +72,8 @@ final class Graph {
     private final Map<String, StoreSpec> stores = new LinkedHashMap<>();
     private final List<StoreDescription> descriptions = new ArrayList<>();
     private final Map<String, Output> outputs = new LinkedHashMap<>();
+    private final Set<String> hashedOutputs = new HashSet<>();
+    private final Map<String, List<Shape<?, ?>>> writtenStreams = new HashMap<>();
     private final Map<String, Integer> countsByOperation = new HashMap<>();
 
     /** Whether a result depends on the order of two inputs, although the job may have no store that depends on time. */
@@ -165,6 +166,30 @@ final class Graph {
         }
     }
 
+    /** Partitions the output {@code topic} by its keys, because a step writes it from other tasks than theirs. */
+    void requireKeyHash(Topic<?, ?> topic) {
+        hashedOutputs.add(identifyTopic(topic));
+    }
+
+    /** Declares that a step writes the records of {@code stream} to {@code topic}. */
+    void addWriter(Topic<?, ?> topic, Shape<?, ?> stream) {
+        writtenStreams
+                .computeIfAbsent(identifyTopic(topic), absent -> new ArrayList<>())
+                .add(stream);
+    }
+
+    /** Returns the longest delay of the results that the job writes to {@code topic}. The graph is complete, and has no cycle. */
+    long computeWriterDelayMs(Topic<?, ?> topic) {
+        return writtenStreams.getOrDefault(identifyTopic(topic), List.of()).stream()
+                .mapToLong(Shape::computeTotalDelayMs)
+                .max()
+                .orElse(0);
+    }
+
+    boolean isOutput(Topic<?, ?> topic) {
+        return outputs.containsKey(identifyTopic(topic));
+    }
+
     void requireOrder() {
         needsOrder = true;
     }
@@ -192,7 +217,8 @@ final class Graph {
         callers.stream()
                 .filter(caller -> caller.step().isOmitted())
                 .forEach(caller -> outputs.remove(identifyTopic(Objects.requireNonNull(caller.input()))));
-        outputs.values().forEach(output -> builder.addOutput(output.topic(), output.partitioning()));
+        outputs.forEach((name, output) -> builder.addOutput(
+                output.topic(), hashedOutputs.contains(name) ? Partitioning.KEY_HASH : output.partitioning()));
         for (Caller caller : sorted) {
             caller.declaration().accept(builder);
             builder.uses(caller.listResources().toArray(Resource[]::new));

@@ -139,13 +139,20 @@ public final class KStream<K, V> {
         return addStage(graph.createLabel("repartition", name), name);
     }
 
-    /** Returns the records of both streams. It has this stream's Serdes, or else those of {@code other}. */
+    /** Returns the records of both streams. It has this stream's Serdes and {@linkplain #sideOutputLateData late topic}, or else those of {@code other}. */
     public KStream<K, V> merge(KStream<K, V> other) {
         Step<K, V> merged = new Step<>(graph.createLabel("merge"));
         other.checkBuilder(graph, merged.getLabel());
+        if (lateTopic != null
+                && other.lateTopic != null
+                && !Graph.identifyTopic(lateTopic).equals(Graph.identifyTopic(other.lateTopic))) {
+            throw Graph.createError(
+                    merged.getLabel(), "has two topics for late records. Call sideOutputLateData() once, after it");
+        }
         step.addSuccessor(merged, merged::openSuccessors);
         other.step.addSuccessor(merged, merged::openSuccessors);
-        return new KStream<>(graph, merged, shape.merge(other.shape));
+        return new KStream<>(
+                graph, merged, shape.merge(other.shape), lateTopic == null ? other.lateTopic : lateTopic, null);
     }
 
     /** Calls {@code action} at least once for each record, and passes the record on. */
@@ -335,6 +342,9 @@ public final class KStream<K, V> {
     LateOutput<K, V> addLateOutput(Step<?, ?> user) {
         if (lateTopic != null) {
             graph.addOutput(user.getLabel(), lateTopic, Partitioning.SAME_AS_INPUT);
+            if (!shape.has(Shape.Trait.PARTITIONED)) {
+                graph.requireKeyHash(lateTopic);
+            }
             user.addBranch(new Step<K, V>("late(" + lateTopic.name() + ")")
                     .addResources(lateTopic)
                     .markTerminal());
@@ -400,6 +410,7 @@ public final class KStream<K, V> {
 
     private Step<K, V> addOutput(String label, Topic<K, V> topic, Partitioning partitioning) {
         graph.addOutput(label, topic, partitioning);
+        graph.addWriter(topic, shape);
         Step<K, V> writer = new Step<K, V>(label).addResources(topic).markTerminal();
         addStep(writer, shape, (task, next) -> {
             Output<K, V> output = task.getOutput(topic);

@@ -58,6 +58,7 @@ final class ProcessStep<K, V, R> {
     private void declareResource(Resource resource) {
         if (resource instanceof Topic<?, ?> topic) {
             graph.addOutput(label, topic, Partitioning.KEY_HASH);
+            graph.addWriter(topic, stream.getShape());
         } else if (resource instanceof KeyValueSpec<?, ?> || resource instanceof WindowedSetSpec<?, ?>) {
             graph.addStore(label, () -> (StoreSpec) resource);
         } else {

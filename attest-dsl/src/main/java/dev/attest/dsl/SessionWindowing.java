@@ -23,6 +23,7 @@ record SessionWindowing(SessionWindows windows) implements Windowing {
         Steps<K, V, A> steps = new Steps<>(aggregation, windows);
         aggregation.addReceivingStep(steps::openSink, steps.sessionSpec, steps.timerSpec);
         return aggregation.addHandler(
+                steps.timerSpec,
                 (builder, receivers) ->
                         builder.addTimers(steps.timerSpec, task -> steps.openHandler(task, receivers.apply(task))),
                 steps.delayMs,
@@ -66,13 +67,15 @@ record SessionWindowing(SessionWindows windows) implements Windowing {
             return (key, value, timestampMs, headers) -> {
                 OpenSessions<A> open = store.get(key);
                 List<Session<A>> sessions = open == null ? new ArrayList<>(1) : open.sessions();
-                if (timestampMs < 0 || !addRecord(sessions, key, value, timestampMs, task.getStreamTimeMs())) {
+                long timeMs = task.getHandlerTimeMs(timerSpec);
+                if (timestampMs < 0 || !addRecord(sessions, key, value, timestampMs, timeMs)) {
                     late.accept(key, value, timestampMs, headers);
                     return;
                 }
 
                 long timerMs = getCloseMs(sessions.get(0).lastMs());
-                if (open != null && open.timerMs() <= timerMs) {
+                // A timer that is past can be missing: version 0.4.0 kept the entry when an operator skipped it.
+                if (open != null && open.timerMs() <= timerMs && open.timerMs() > timeMs) {
                     timerMs = open.timerMs();
                 } else {
                     if (open != null) {
@@ -114,7 +117,7 @@ record SessionWindowing(SessionWindows windows) implements Windowing {
         TimerHandler<K> openHandler(TaskContext task, WindowResults.Receiver<K, A> receiver) {
             KeyValueStore<K, OpenSessions<A>> store = task.getKeyValueStore(sessionSpec);
             Timers<K> timers = task.getTimers(timerSpec);
-            return (key, timeMs) -> {
+            return new SkippableHandler<>((key, timeMs, hasResults) -> {
                 List<Session<A>> sessions = Objects.requireNonNull(store.get(key), "a timer's key has no session")
                         .sessions();
                 Session<A> closed = getCloseMs(sessions.get(0).lastMs()) <= timeMs ? sessions.remove(0) : null;
@@ -125,10 +128,10 @@ record SessionWindowing(SessionWindows windows) implements Windowing {
                     timers.schedule(key, timerMs);
                     store.put(key, new OpenSessions<>(timerMs, sessions));
                 }
-                if (closed != null) {
+                if (closed != null && hasResults) {
                     receiver.acceptResult(key, new Window(closed.firstMs(), closed.lastMs() + 1), closed.aggregate());
                 }
-            };
+            });
         }
 
         private long getCloseMs(long lastMs) {

@@ -2,6 +2,7 @@ package dev.attest.dsl;
 
 import dev.attest.api.Topic;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.serialization.Serde;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the builder knows about the records of a stream.
  *
- * @param delayMs the longest stream time by which earlier windows and joins deliver a result after its timestamp
+ * @param delayMs the part of the longest stream time from a result's timestamp to its delivery that the stores of later steps have
+ *     in their names and times. Its calculation must never change
+ * @param extraDelayMs the remainder, by which their handlers are delayed. It is known once the graph is complete
  */
-record Shape<K, V>(@Nullable Serde<K> keySerde, @Nullable Serde<V> valueSerde, Set<Trait> traits, long delayMs) {
+record Shape<K, V>(
+        @Nullable Serde<K> keySerde,
+        @Nullable Serde<V> valueSerde,
+        Set<Trait> traits,
+        long delayMs,
+        LongSupplier extraDelayMs) {
     enum Trait {
         /** Each key is in one task. */
         PARTITIONED,
+        /** A stage of the job has selected the tasks, and not a producer, whose hash can be another. */
+        STAGED,
+
         /** The timestamps advance the stream time of their calls. */
         TIMED,
         /** All calls are those of one operator, so a further store joins no operators. */
@@ -23,8 +34,9 @@ record Shape<K, V>(@Nullable Serde<K> keySerde, @Nullable Serde<V> valueSerde, S
 
     static final Set<Trait> ALL_TRAITS = Set.of(Trait.values());
 
-    static <K, V> Shape<K, V> of(Topic<K, V> topic) {
-        Shape<K, V> shape = new Shape<>(topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0);
+    static <K, V> Shape<K, V> of(Topic<K, V> topic, LongSupplier extraDelayMs) {
+        Shape<K, V> shape =
+                new Shape<>(topic.keySerde(), topic.valueSerde(), ALL_TRAITS, 0, extraDelayMs).without(Trait.STAGED);
         return topic.hasAnyPartitionCount() ? shape.without(Trait.PARTITIONED) : shape;
     }
 
@@ -33,15 +45,15 @@ record Shape<K, V>(@Nullable Serde<K> keySerde, @Nullable Serde<V> valueSerde, S
     }
 
     <K2> Shape<K2, V> withKeySerde(@Nullable Serde<K2> serde) {
-        return new Shape<>(serde, valueSerde, traits, delayMs);
+        return new Shape<>(serde, valueSerde, traits, delayMs, extraDelayMs);
     }
 
     <V2> Shape<K, V2> withValueSerde(@Nullable Serde<V2> serde) {
-        return new Shape<>(keySerde, serde, traits, delayMs);
+        return new Shape<>(keySerde, serde, traits, delayMs, extraDelayMs);
     }
 
     Shape<K, V> withTraits(Set<Trait> value) {
-        return new Shape<>(keySerde, valueSerde, value, delayMs);
+        return new Shape<>(keySerde, valueSerde, value, delayMs, extraDelayMs);
     }
 
     Shape<K, V> without(Trait removed) {
@@ -49,7 +61,16 @@ record Shape<K, V>(@Nullable Serde<K> keySerde, @Nullable Serde<V> valueSerde, S
     }
 
     Shape<K, V> withDelayMs(long value) {
-        return new Shape<>(keySerde, valueSerde, traits, value);
+        return new Shape<>(keySerde, valueSerde, traits, value, extraDelayMs);
+    }
+
+    long computeTotalDelayMs() {
+        return delayMs + extraDelayMs.getAsLong();
+    }
+
+    /** Returns the {@link #extraDelayMs} of a step that receives both streams, and has the larger {@link #delayMs}. */
+    LongSupplier combineExtraDelays(Shape<?, ?> other) {
+        return () -> Math.max(computeTotalDelayMs(), other.computeTotalDelayMs()) - Math.max(delayMs, other.delayMs);
     }
 
     <K2> Shape<K2, V> withNewKeys() {
@@ -61,12 +82,14 @@ record Shape<K, V>(@Nullable Serde<K> keySerde, @Nullable Serde<V> valueSerde, S
     }
 
     Shape<K, V> merge(Shape<K, V> other) {
-        return new Shape<>(
+        Shape<K, V> merged = new Shape<>(
                         keySerde == null ? other.keySerde : keySerde,
                         valueSerde == null ? other.valueSerde : valueSerde,
                         traits.stream().filter(other::has).collect(Collectors.toSet()),
-                        Math.max(delayMs, other.delayMs))
+                        Math.max(delayMs, other.delayMs),
+                        combineExtraDelays(other))
                 .without(Trait.ONE_OPERATOR);
+        return has(Trait.STAGED) == other.has(Trait.STAGED) ? merged : merged.without(Trait.PARTITIONED);
     }
 
     Serde<K> requireKeySerde(String label) {

@@ -20,6 +20,7 @@ record SlidingWindowing(SlidingWindows windows) implements Windowing {
         Steps<K, V, A> steps = new Steps<>(aggregation, windows);
         aggregation.addReceivingStep(steps::openSink, steps.partSpec, steps.timerSpec);
         return aggregation.addHandler(
+                steps.timerSpec,
                 (builder, receivers) ->
                         builder.addTimers(steps.timerSpec, task -> steps.openHandler(task, receivers.apply(task))),
                 steps.delayMs,
@@ -60,7 +61,7 @@ record SlidingWindowing(SlidingWindows windows) implements Windowing {
             Timers<K> timers = task.getTimers(timerSpec);
             Sink<K, V> late = lateOutput.openCountingSink(task);
             return (key, value, timestampMs, headers) -> {
-                long timeMs = task.getStreamTimeMs();
+                long timeMs = task.getHandlerTimeMs(timerSpec);
                 // The window that starts after the record, whose timer also deletes the record's part.
                 long nextCloseMs = Math.addExact(timestampMs, 1 + differenceMs + delayMs);
                 if (timestampMs >= 0 && nextCloseMs > timeMs) {
@@ -83,7 +84,7 @@ record SlidingWindowing(SlidingWindows windows) implements Windowing {
 
         TimerHandler<K> openHandler(TaskContext task, WindowResults.Receiver<K, A> receiver) {
             KeyValueStore<TimedKey<K>, A> parts = task.getKeyValueStore(partSpec);
-            return (key, closeMs) -> {
+            return new SkippableHandler<>((key, closeMs, hasResults) -> {
                 Window window = new Window(closeMs - delayMs - differenceMs, closeMs - delayMs + 1);
                 if (window.startMs() > 0) {
                     TimedKey<K> expired = TimedKey.createBound(key, window.startMs() - 1);
@@ -91,11 +92,13 @@ record SlidingWindowing(SlidingWindows windows) implements Windowing {
                         parts.delete(expired);
                     }
                 }
-                parts.scan(TimedKey.createBound(key, window.startMs()), TimedKey.createBound(key, window.endMs()))
-                        .map(Map.Entry::getValue)
-                        .reduce(aggregation.requireMerger())
-                        .ifPresent(aggregate -> receiver.acceptResult(key, window, aggregate));
-            };
+                if (hasResults) {
+                    parts.scan(TimedKey.createBound(key, window.startMs()), TimedKey.createBound(key, window.endMs()))
+                            .map(Map.Entry::getValue)
+                            .reduce(aggregation.requireMerger())
+                            .ifPresent(aggregate -> receiver.acceptResult(key, window, aggregate));
+                }
+            });
         }
     }
 }

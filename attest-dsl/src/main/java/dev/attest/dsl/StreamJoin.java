@@ -1,7 +1,9 @@
 package dev.attest.dsl;
 
 import dev.attest.api.TaskContext;
+import java.time.Duration;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.Serde;
 
@@ -33,7 +35,8 @@ final class StreamJoin<K, V, W, R> {
     private final Serde<K> keySerde;
     private final long graceMs;
     private final Step<K, R> results;
-    private final long delayMs;
+    private final LongSupplier extraDelayMs;
+    private final Shape<K, R> shape;
 
     StreamJoin(
             Kind kind,
@@ -49,6 +52,7 @@ final class StreamJoin<K, V, W, R> {
         long inputDelayMs =
                 Math.max(leftStream.getShape().delayMs(), rightStream.getShape().delayMs());
         graceMs = windows.grace().toMillis() + inputDelayMs;
+        extraDelayMs = leftStream.getShape().combineExtraDelays(rightStream.getShape());
         results = new Step<>("results(" + name + ")");
 
         long beforeMs = windows.before().toMillis();
@@ -57,13 +61,25 @@ final class StreamJoin<K, V, W, R> {
         Input<K, W> right = createInput(name + "-right", rightStream, afterMs, beforeMs, kind == Kind.OUTER);
         addSteps(left, right, joiner);
         addSteps(right, left, (rightValue, leftValue) -> joiner.apply(leftValue, rightValue));
-        delayMs = Math.max(
+        long storedDelayMs = Math.max(
                 left.keepsUnmatched() ? left.side().getDelayMs() : inputDelayMs,
                 right.keepsUnmatched() ? right.side().getDelayMs() : inputDelayMs);
+        // A record can find a match until that one's window closes.
+        long delayMs = Math.max(left.side().getDelayMs(), right.side().getDelayMs());
+        Shape<K, R> staged = new Shape<>(
+                keySerde,
+                null,
+                Shape.ALL_TRAITS,
+                storedDelayMs,
+                () -> delayMs - storedDelayMs + extraDelayMs.getAsLong());
+        shape = left.stream().getShape().has(Shape.Trait.STAGED)
+                        || right.stream().getShape().has(Shape.Trait.STAGED)
+                ? staged
+                : staged.without(Shape.Trait.STAGED);
     }
 
     KStream<K, R> getResults() {
-        return new KStream<>(graph, results, new Shape<>(keySerde, null, Shape.ALL_TRAITS, delayMs));
+        return new KStream<>(graph, results, shape);
     }
 
     private <T> Input<K, T> createInput(
@@ -95,17 +111,22 @@ final class StreamJoin<K, V, W, R> {
                 handler,
                 null,
                 builder -> builder.addTimers(own.side().getTimerSpec(), task -> {
-                    var buffer = own.side().openBuffer(task);
-                    Sink<K, R> next = results.openSuccessors(task);
-                    return (key, timeMs) -> {
-                        for (JoinSide.Entry<T> entry : buffer.closeEntries(key, timeMs)) {
-                            if (entry.awaitsMatch() && own.keepsUnmatched()) {
-                                long timestampMs = timeMs - own.side().getDelayMs();
-                                next.accept(key, joiner.apply(entry.value(), null), timestampMs, new RecordHeaders());
-                            }
-                        }
-                    };
-                }));
+                            var buffer = own.side().openBuffer(task);
+                            Sink<K, R> next = results.openSuccessors(task);
+                            return new SkippableHandler<>((key, timeMs, hasResults) -> {
+                                for (JoinSide.Entry<T> entry : buffer.closeEntries(key, timeMs)) {
+                                    if (hasResults && entry.awaitsMatch() && own.keepsUnmatched()) {
+                                        long timestampMs = timeMs - own.side().getDelayMs();
+                                        next.accept(
+                                                key,
+                                                joiner.apply(entry.value(), null),
+                                                timestampMs,
+                                                new RecordHeaders());
+                                    }
+                                }
+                            });
+                        })
+                        .delayHandler(own.side().getTimerSpec(), Duration.ofMillis(extraDelayMs.getAsLong())));
     }
 
     private <T, U> Sink<K, T> openSink(
@@ -121,7 +142,8 @@ final class StreamJoin<K, V, W, R> {
         return (key, value, timestampMs, headers) -> {
             Graph.requirePart(key, "key", label);
             Graph.requirePart(value, "value", label);
-            if (timestampMs < 0 || timestampMs < task.getStreamTimeMs() - graceMs) {
+            if (timestampMs < 0
+                    || timestampMs < task.getHandlerTimeMs(own.side().getTimerSpec()) - graceMs) {
                 late.accept(key, value, timestampMs, headers);
             }
             if (timestampMs < 0) {

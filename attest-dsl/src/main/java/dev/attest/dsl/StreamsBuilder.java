@@ -27,7 +27,7 @@ public final class StreamsBuilder {
                 step,
                 topic,
                 builder -> builder.addInput(topic, task -> Inputs.createProcessor(step.openSuccessors(task))));
-        return new KStream<>(graph, step, Shape.of(topic));
+        return new KStream<>(graph, step, createShape(topic));
     }
 
     /**
@@ -45,7 +45,26 @@ public final class StreamsBuilder {
                         InputMode.UNTIMED,
                         task -> Inputs.createProcessor(step.openSuccessors(task), extractor)));
         return new KStream<>(
-                graph, step, Shape.of(topic).without(Shape.Trait.PARTITIONED).without(Shape.Trait.TIMED));
+                graph,
+                step,
+                Shape.of(topic, () -> requireExtractedDelayMs(step.getLabel(), topic))
+                        .without(Shape.Trait.PARTITIONED)
+                        .without(Shape.Trait.TIMED));
+    }
+
+    /** A record of a topic that the job writes has its sender's time, which can be any distance ahead of an extracted one. */
+    private long requireExtractedDelayMs(String label, Topic<?, ?> topic) {
+        if (graph.isOutput(topic)) {
+            throw Graph.createError(
+                    label,
+                    "extracts times for windows or a join from a topic that the job writes, whose records have the time of their"
+                            + " sender. Give the extractor to the stream that writes the topic, and read this one without it");
+        }
+        return 0;
+    }
+
+    private <K, V> Shape<K, V> createShape(Topic<K, V> topic) {
+        return Shape.of(topic, () -> graph.computeWriterDelayMs(topic));
     }
 
     /** Keeps the latest value of each key of {@code topic}, which may be compacted, in a store that has the topic's name. */
@@ -102,7 +121,7 @@ public final class StreamsBuilder {
                                         next.accept(key, value, timestampMs, headers);
                                     });
                                 })));
-        return new KTable<>(new KStream<>(graph, step, Shape.of(topic)), store);
+        return new KTable<>(new KStream<>(graph, step, createShape(topic)), store);
     }
 
     /** Returns the graph as text: each source, stage and handler, and below it the steps that run in its calls, with their stores. */

@@ -55,7 +55,7 @@ record WindowAggregation<K, V, A>(
     }
 
     /** Connects the sinks of {@code factory} to the input. They receive no null key. */
-    void addReceivingStep(BiFunction<TaskContext, LateOutput<K, V>, Sink<K, V>> factory, Resource... stores) {
+    Step<K, V> addReceivingStep(BiFunction<TaskContext, LateOutput<K, V>, Sink<K, V>> factory, Resource... stores) {
         Step<K, V> step = new Step<K, V>(label).addResources(stores).markTerminal();
         LateOutput<K, V> late = input.addLateOutput(step);
         input.getStep().addSuccessor(step, task -> {
@@ -63,22 +63,22 @@ record WindowAggregation<K, V, A>(
             return (key, value, timestampMs, headers) ->
                     sink.accept(Graph.requirePart(key, "key", label), value, timestampMs, headers);
         });
+        return step;
     }
 
-    /** {@code declaration} adds a handler, whose results appear {@code delayMs} after their timestamps. */
+    /** {@code declaration} adds the handler of {@code handled}, whose results appear {@code delayMs} after their timestamps. */
     WindowResults<K, A> addHandler(
+            StoreSpec handled,
             BiConsumer<ApplicationBuilder, Function<TaskContext, WindowResults.Receiver<K, A>>> declaration,
             long delayMs,
             Resource... stores) {
         Step<K, WindowResults.Result<A>> handler =
                 new Step<K, WindowResults.Result<A>>("results(" + name + ")").addResources(stores);
-        getGraph()
-                .addCaller(
-                        Graph.CallerKind.HANDLER,
-                        handler,
-                        null,
-                        builder -> declaration.accept(
-                                builder, task -> WindowResults.createReceiver(handler.openSuccessors(task))));
+        getGraph().addCaller(Graph.CallerKind.HANDLER, handler, null, builder -> {
+            declaration.accept(builder, task -> WindowResults.createReceiver(handler.openSuccessors(task)));
+            builder.delayHandler(
+                    handled, Duration.ofMillis(input.getShape().extraDelayMs().getAsLong()));
+        });
         return new WindowResults<>(getGraph(), handler, input.getShape().withDelayMs(delayMs), serde);
     }
 }

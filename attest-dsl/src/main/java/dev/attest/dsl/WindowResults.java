@@ -23,6 +23,10 @@ public final class WindowResults<K, A> {
         this.serde = serde;
     }
 
+    Step<K, Result<A>> getHandler() {
+        return results.getStep();
+    }
+
     static <K, A> Receiver<K, A> createReceiver(Sink<K, Result<A>> next) {
         return (key, window, aggregate) ->
                 next.accept(key, new Result<>(window, aggregate), window.endMs() - 1, new RecordHeaders());

@@ -105,6 +105,27 @@ class StreamsBuilderTest {
     }
 
     @Test
+    void lateOutputPrecedesAMergeWithoutWindows() {
+        assertRefusal(
+                () -> input.sideOutputLateData(OUTPUT).merge(input).count("totals"),
+                "count(totals) has no late records");
+        assertRefusal(
+                () -> input.sideOutputLateData(OUTPUT).merge(input.sideOutputLateData(INPUT)),
+                "merge#2 has two topics");
+    }
+
+    @Test
+    void windowsFollowAnExtractorOfAWrittenTopic() {
+        builder.stream(OUTPUT, record -> 0)
+                .windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(10), ZERO))
+                .count("windows")
+                .toStream()
+                .foreach((key, count) -> {});
+        input.to(OUTPUT);
+        assertRefusal(builder::build, "stream(output) extracts times");
+    }
+
+    @Test
     void processorUsesAStoreOfAnotherDefinition() {
         input.count("totals");
         var store = KeyValueSpec.of("totals", Serdes.String(), Serdes.String());

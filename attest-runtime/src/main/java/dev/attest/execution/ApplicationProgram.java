@@ -23,7 +23,6 @@ import dev.attest.store.FeatureLevel;
 import dev.attest.store.InputProgress;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -176,7 +175,9 @@ public final class ApplicationProgram implements Program {
 
     @Override
     public long getMaxDelayMs() {
-        return application.hasOrderedStages() ? application.eventTime().getEffectiveMaxDelay().toMillis() : 0;
+        return application.hasOrderedStages()
+                ? application.eventTime().getEffectiveMaxDelay().toMillis()
+                : 0;
     }
 
     @Override

@@ -82,7 +82,10 @@ final class Callers {
     /** Such a stage gets a negative index: its rows precede all records of their time, and no other input's stored index changes. */
     private static boolean isTableStage(InputRunner<?, ?> stage, Application application) {
         return stage.getBinding().findMaterializedStore() != null
-                && !application.eventTime().feedbackDelays().containsKey(stage.getBinding().topic());
+                && !application
+                        .eventTime()
+                        .feedbackDelays()
+                        .containsKey(stage.getBinding().topic());
     }
 
     private static Optional<String> findMaterializedNode(InputCaller caller) {

@@ -30,8 +30,8 @@ public final class DeadLetters {
     void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable String defect, String cause) {
         writeCopy(
                 record,
- defect,
- cause,
+                defect,
+                cause,
                 (key, value, headers) -> outputs.addRecord(
                         destination, key, value, destination.limitTimestamp(record.timestamp()), headers));
     }

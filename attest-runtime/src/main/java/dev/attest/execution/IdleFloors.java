@@ -7,10 +7,8 @@ import dev.attest.program.LogicalTime;
 import dev.attest.program.Watermarks;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +109,8 @@ final class IdleFloors {
     /** Starts the requests that are due. */
     void requestFloors(LogicalTime stopTime) {
         for (SourceCaller source : sources) {
-            if (source.getBlockedTimestampMs() >= 0 && awaitedTime.isBefore(LogicalTime.fromTimestamp(source.getBlockedTimestampMs()))) {
+            if (source.getBlockedTimestampMs() >= 0
+                    && awaitedTime.isBefore(LogicalTime.fromTimestamp(source.getBlockedTimestampMs()))) {
                 awaitedTime = LogicalTime.fromTimestamp(source.findLatestFetchedTimeMs());
             }
         }

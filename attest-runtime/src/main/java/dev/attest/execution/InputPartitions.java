@@ -71,7 +71,8 @@ final class InputPartitions {
         if (!needsKnownPartitioner || evidence.isRefuted()) {
             return null;
         }
-        List<Partitioner> common = evidence.getCandidates().stream().filter(sharedHashes::contains).toList();
+        List<Partitioner> common =
+                evidence.getCandidates().stream().filter(sharedHashes::contains).toList();
         List<Partitioner> hashes = common.isEmpty() ? evidence.getCandidates() : common;
         if (!evidence.listContradicted(key).containsAll(hashes)) {
             return null;

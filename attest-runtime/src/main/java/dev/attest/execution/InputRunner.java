@@ -535,7 +535,10 @@ final class InputRunner<K, V> {
                 if (deadLetters == null) {
                     throw new IllegalStateException("the application has no dead-letter topic");
                 }
-                deadLetters.addRecord(queue.getRecords().get(queue.getFirstIndex()), queue.getRecords().getDefect(), removal.reason());
+                deadLetters.addRecord(
+                        queue.getRecords().get(queue.getFirstIndex()),
+                        queue.getRecords().getDefect(),
+                        removal.reason());
             } catch (RecordTooLargeException | InvalidRecordException | IllegalStateException e) {
                 scope.getTransaction().discardWrites();
                 throw prepareRetry(

@@ -55,6 +55,7 @@ final class LogicalTimeOrder implements CallOrder {
     private OrderKey rivalKey = OrderKey.MIN;
 
     private @Nullable TimeReport committedReport;
+    private boolean isAwaitingDelays;
 
     LogicalTimeOrder(TaskParts parts, String applicationId) {
         this.parts = parts;
@@ -66,8 +67,7 @@ final class LogicalTimeOrder implements CallOrder {
         EventTimeState committed = Level3Times.loadState(parts);
         callers = new Callers(application, parts.inputs(), parts.scheduler(), committed, context);
         uses = new DeclaredUses(parts, applicationId, callers);
-        progress = new TaskProgress(
-                callers, committed, context.progress(), scope.getTime().getDeferrals());
+        progress = new TaskProgress(callers, committed, context.progress(), scope.getTime());
         sender = new StageSender(scope.getTransaction(), progress, application.eventTime(), context);
         floors = new IdleFloors(application, callers, scope.getTime(), context);
         reader = new StageReader(
@@ -126,6 +126,11 @@ final class LogicalTimeOrder implements CallOrder {
             slices.setUndrainedWork(slices.hasUndrainedWork() || committedReport == null || !deferrals.isPending());
             return !deferrals.isPending();
         }
+        isAwaitingDelays = !scope.pollHandlerDelays();
+        if (isAwaitingDelays) {
+            commitChangedReport();
+            return false;
+        }
         boolean hasWorked = slices.runSlice(() -> reader.runStep(progress.getBufferBytes(), /* maySpill= */ false));
         callers.stages.forEach(stage -> stage.pollWatermark(queries.getWatermarks()));
         callers.all.forEach(caller -> caller.refreshHead(clock));
@@ -146,11 +151,16 @@ final class LogicalTimeOrder implements CallOrder {
                 slices.setUndrainedWork(true);
             }
         }
-        if (!slices.hasUndrainedWork()) {
-            slices.setUndrainedWork(!progress.createReport(uses.requireGraph(), queries.getWatermarks())
-                    .equals(committedReport));
-        }
+        commitChangedReport();
         return hasWorked;
+    }
+
+    private void commitChangedReport() {
+        if (!parts.slices().hasUndrainedWork()) {
+            parts.slices()
+                    .setUndrainedWork(!progress.createReport(uses.requireGraph(), queries.getWatermarks())
+                            .equals(committedReport));
+        }
     }
 
     /** Of the operators that can run, the one with the lowest key goes first. Returns the units of work. */
@@ -353,6 +363,9 @@ final class LogicalTimeOrder implements CallOrder {
 
     @Override
     public @Nullable Stall findTimeStall() {
+        if (isAwaitingDelays) {
+            return new Stall(Stall.Cause.STAGE_PENDING, "the delays of windows and timers wait until all tasks run", 0);
+        }
         if (scope.getTime().getDeferrals().isPending()) {
             return new Stall(Stall.Cause.STAGE_PENDING, "the shorter grace periods wait until all tasks run", 0);
         }
@@ -361,7 +374,8 @@ final class LogicalTimeOrder implements CallOrder {
         if (awaited == null) {
             return null;
         }
-        String description = awaited instanceof StageCaller stage && !stage.isLimitedByFloor() ? queries.getWatermarks().describeWait(stage.getTopic())
+        String description = awaited instanceof StageCaller stage && !stage.isLimitedByFloor()
+                ? queries.getWatermarks().describeWait(stage.getTopic())
                 : "event time waits until " + awaited.getNode()
                         + " has a later record, or has none and the brokers' clock"
                         + " less the maximum delay has passed the next call";
@@ -386,7 +400,8 @@ final class LogicalTimeOrder implements CallOrder {
         }
         return Stream.<Caller>concat(
                         callers.sources.stream().filter(source -> source.getBlockedTimestampMs() >= 0),
-                        callers.stages.stream().filter(stage -> !stage.getInput().isEmpty()))
+                        callers.stages.stream()
+                                .filter(stage -> !stage.getInput().isEmpty()))
                 .findFirst()
                 .orElse(null);
     }

@@ -59,8 +59,6 @@ final class PartitionerEvidence {
                 .toList();
     }
 
-    
-
     void addKey(byte[] key) {
         if (!tryAddKey(key)) {
             candidates.removeAll(listContradicted(key));

@@ -1,10 +1,10 @@
 package dev.attest.execution;
 
-import dev.attest.program.PartitionerCandidates;
-import java.util.List;
 import dev.attest.api.Partitioner;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.PartitionerCandidates;
 import dev.attest.runtime.Request;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,8 @@ final class ResizeGate {
         List<Partitioner> hashes = gates.isEmpty() ? List.of() : shared.getHashes();
         if (hashes.size() > 1) {
             List<Partitioner> remaining = hashes.stream()
-                    .filter(hash -> gates.stream().anyMatch(gate -> gate.evidence.getCandidates().contains(hash)))
+                    .filter(hash -> gates.stream()
+                            .anyMatch(gate -> gate.evidence.getCandidates().contains(hash)))
                     .toList();
             var unused = !remaining.isEmpty() && remaining.size() < hashes.size() && shared.pollSeed(remaining);
         }
@@ -68,7 +69,8 @@ final class ResizeGate {
             return null;
         }
         confirmation.requireAnswer();
-        String misrouting = partitions.findMisrouting(evidence, context.queries().getPartitionerCandidates().getHashes(), key);
+        String misrouting = partitions.findMisrouting(
+                evidence, context.queries().getPartitionerCandidates().getHashes(), key);
         if (misrouting == null) {
             evidence.addKey(key);
         }

@@ -24,15 +24,22 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Fires timers, closes windows and expires entries, one at a time and in the order of their times. */
 final class Scheduler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
+
     private interface KeySource {
         byte @Nullable [] peekKey();
     }
 
     private interface Action {
         void run(byte[] queueKey) throws Exception;
+
+        /** Follows the deletion of an entry that an operator skips. */
+        default void skip(byte[] queueKey) throws Exception {}
     }
 
     /** One queue of entries that become due. */
@@ -185,7 +192,9 @@ final class Scheduler {
                     && removal.outcome() == FailurePolicy.Outcome.SKIPPED
                     && removal.record().position() == dueMs
                     && removal.record().equals(createId(schedule, queueKey))) {
-                scope.getEntries(schedule.storeName).delete(queueKey);
+                currentSchedule = schedule;
+                currentKey = queueKey;
+                skipEntry(schedule, queueKey);
                 scope.getFailurePolicy().onRemoved(removal);
                 scope.setRemovalApplied(true);
             } else {
@@ -208,6 +217,21 @@ final class Scheduler {
         transaction.commit();
     }
 
+    private void skipEntry(Schedule schedule, byte[] queueKey) {
+        RecordTransaction transaction = scope.getTransaction();
+        scope.getEntries(schedule.storeName).delete(queueKey);
+        try {
+            schedule.getAction().skip(queueKey);
+        } catch (Exception e) {
+            transaction.rethrowStoreInterruption();
+            LOGGER.warn("onSkip() failed for {}", createId(schedule, queueKey), transaction.abort(e));
+            schedule.action = null;
+            transaction.begin();
+            scope.getEntries(schedule.storeName).delete(queueKey);
+        }
+        transaction.rethrowStoreInterruption();
+    }
+
     /** See {@link dev.attest.program.Execution#findCurrentRecord}. */
     @Nullable
     RecordId findCurrentEntry() {
@@ -222,7 +246,7 @@ final class Scheduler {
                 .filter(schedule -> entry.source().startsWith(schedule.storeName + ":"))
                 .allMatch(schedule -> {
                     byte[] key = schedule.queue.peekKey();
-                    return schedule.timeMs.getAsLong() >= entry.position()
+                    return schedule.timeMs.getAsLong() >= schedule.deferral.applyAsLong(entry.position())
                             && (key == null || !entry.equals(createId(schedule, key)));
                 });
     }
@@ -254,7 +278,17 @@ final class Scheduler {
         return prepareHandler(spec, StoreLayout.getName(spec), 0, () -> {
             TypedTimers<K> timers = scope.getStores().openTimers(spec);
             TimerHandler<K> handler = callFactory(binding.factory(), "handler of timers ", spec);
-            return key -> timers.fireTimer(key, handler);
+            return new Action() {
+                @Override
+                public void run(byte[] queueKey) throws Exception {
+                    timers.fireTimer(queueKey, handler);
+                }
+
+                @Override
+                public void skip(byte[] queueKey) throws Exception {
+                    timers.fireTimer(queueKey, handler::onSkip);
+                }
+            };
         });
     }
 
@@ -271,20 +305,23 @@ final class Scheduler {
                     WindowHandler<K, V> handler = callFactory(binding.factory(), "handler of windows ", spec);
                     return key -> windows.closeWindow(key, handler);
                 });
-        schedule.deferral = closeMs -> scope.getTime().getDeferrals().getDueMs(spec, closeMs);
+        schedule.deferral = schedule.deferral.compose(
+                closeMs -> scope.getTime().getDeferrals().getDueMs(spec, closeMs));
         return schedule;
     }
 
     private Schedule prepareHandler(
             StoreSpec spec, String storeName, long timestampOffsetMs, Supplier<Action> factory) {
         DueQueue queue = scope.openQueue(storeName);
-        return new Schedule(
+        Schedule schedule = new Schedule(
                 spec,
                 storeName,
                 queue::peekKey,
                 scope.getTime().getStoreTime(spec.name())::getPurgeTimeMs,
                 timestampOffsetMs,
                 factory);
+        schedule.deferral = timeMs -> scope.getTime().getHandlerDelays().toDueMs(spec.name(), timeMs);
+        return schedule;
     }
 
     private <T> T callFactory(Function<TaskContext, T> factory, String subjectPrefix, StoreSpec spec) {

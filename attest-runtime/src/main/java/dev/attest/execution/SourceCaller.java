@@ -1,12 +1,12 @@
 package dev.attest.execution;
 
-import java.util.Arrays;
 import dev.attest.api.InputMode;
 import dev.attest.api.TransientException;
 import dev.attest.log.Cursor;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
 import dev.attest.runtime.Request;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +36,7 @@ final class SourceCaller extends InputCaller {
 
     /** The timestamp of the record that waits for an empty partition, or -1. */
     private long blockedTimestampMs = -1;
+
     private long maxTimestampMs;
     private long headTimestampMs;
     private LogicalTime floor;
@@ -162,7 +163,11 @@ final class SourceCaller extends InputCaller {
     }
 
     private boolean hasReachedOffset(int index, List<Request<Long>> offsets) {
-        return offsets.get(index).poll() && partitions.get(index).getQueue().hasReached(offsets.get(index).getResult());
+        return offsets.get(index).poll()
+                && partitions
+                        .get(index)
+                        .getQueue()
+                        .hasReached(offsets.get(index).getResult());
     }
 
     private InputQueue getQueue() {
@@ -215,7 +220,8 @@ final class SourceCaller extends InputCaller {
     long findLatestFetchedTimeMs() {
         return getRunner()
                 .getChecks()
-                .findLatestFetchedTimeMs(Math.max(headTimestampMs, blockedTimestampMs), mayBeTried ? MIN_TRIAL_LEAD_MS : Long.MAX_VALUE);
+                .findLatestFetchedTimeMs(
+                        Math.max(headTimestampMs, blockedTimestampMs), mayBeTried ? MIN_TRIAL_LEAD_MS : Long.MAX_VALUE);
     }
 
     /** Reads a further batch, and returns a time that its records will reach, or -1 if there is none or a trial could discard them. */

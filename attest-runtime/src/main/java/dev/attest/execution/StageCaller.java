@@ -1,9 +1,9 @@
 package dev.attest.execution;
 
-import dev.attest.runtime.Request;
 import dev.attest.program.EventTimeState;
 import dev.attest.program.LogicalTime;
 import dev.attest.program.Watermarks;
+import dev.attest.runtime.Request;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,8 @@ final class StageCaller extends InputCaller {
 
     StageCaller(
             StageInput input,
-InputQueue fetched,
- int index,
+            InputQueue fetched,
+            int index,
             List<InputRunner<?, ?>> inputs,
             NodeClock clock,
             @Nullable Duration feedbackDelay,

@@ -85,7 +85,12 @@ final class StoreMigrations {
         TaskTime time = TaskTime.readCommitted(progress);
         long timeMs = time.getStoreTime(former.name()).getTimeMs();
         if (former instanceof WindowSpec<?, ?> windows) {
-            switches.closedEndsMs.merge(former.name(), time.getDeferrals().getClosedEndMs(windows, timeMs), Math::max);
+            switches.closedEndsMs.merge(
+                    former.name(),
+                    time.getDeferrals()
+                            .getClosedEndMs(
+                                    windows, time.getStoreTime(former.name()).getHandlerTimeMs()),
+                    Math::max);
         }
         return timeMs;
     }

@@ -155,7 +155,7 @@ final class TaskExecution implements Execution {
                 hasWorked = true;
             }
             resizeGates.forEach(ResizeGate::checkEvidence);
- ResizeGate.shareEvidence(resizeGates, context.queries().getPartitionerCandidates());
+            ResizeGate.shareEvidence(resizeGates, context.queries().getPartitionerCandidates());
             for (InputRunner<?, ?> input : runners) {
                 input.getChecks().resetTimestampLimit();
             }

@@ -23,7 +23,7 @@ final class TaskProgress {
     private record Cycle(List<Operator> operators, List<StageCaller> stages) {}
 
     private final Callers callers;
-    private final WindowDeferrals deferrals;
+    private final TaskTime taskTime;
 
     private final Map<String, Cycle> cycles = new HashMap<>();
 
@@ -33,8 +33,8 @@ final class TaskProgress {
     private long bufferBytes;
     private long delayedCount;
 
-    TaskProgress(Callers callers, EventTimeState committed, InputProgress progress, WindowDeferrals deferrals) {
-        this.deferrals = deferrals;
+    TaskProgress(Callers callers, EventTimeState committed, InputProgress progress, TaskTime taskTime) {
+        this.taskTime = taskTime;
         this.callers = callers;
         highestTime = committed.highestTime();
         lastCallTime =
@@ -106,7 +106,8 @@ final class TaskProgress {
                 cycleReports.put(stage.getTopic(), reportCycle(stage, cycle, graph, watermarks));
             }
         }
-        deferrals.addReportedTimes(promises);
+        taskTime.getDeferrals().addReportedTimes(promises);
+        taskTime.getHandlerDelays().addReportedTime(promises);
         boolean hasStopped =
                 callers.all.stream().noneMatch(caller -> caller.getHead().time().isBefore(stopTime));
         return new TimeReport(

@@ -1,6 +1,5 @@
 package dev.attest.execution;
 
-import dev.attest.api.Partitioner;
 import dev.attest.api.Application;
 import dev.attest.api.Counter;
 import dev.attest.api.CounterSpec;
@@ -9,6 +8,7 @@ import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Output;
 import dev.attest.api.PartitionCheck;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Partitioning;
 import dev.attest.api.StoreSpec;
 import dev.attest.api.TaskContext;
@@ -33,6 +33,7 @@ import dev.attest.runtime.Request;
 import dev.attest.store.InputProgress;
 import dev.attest.store.KeyValueBuffer;
 import dev.attest.store.StoreDefinition;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -95,6 +96,7 @@ final class TaskScope implements TaskContext {
                 name -> definitions.stream()
                         .anyMatch(definition -> definition.name().equals(name)),
                 new MigrationSwitch(application, time.getDeferrals(), context));
+        time.getHandlerDelays().applyVersion(application.eventTime().handlerDelays(), context.progress());
         time.retainStores(StoreLayout.listNames(application));
         if (!application.hasOrderedStages()) {
             time.getDeferrals().pollAgreement(/* watermarks= */ null);
@@ -128,6 +130,23 @@ final class TaskScope implements TaskContext {
     public long getStreamTimeMs() {
         getAccess().beginStreamTimeRead();
         return time.getVisibleTimeMs();
+    }
+
+    @Override
+    public long getHandlerTimeMs(TimerSpec<?> timers) {
+        return time.getHandlerDelays().toHandlerTimeMs(timers.name(), getStreamTimeMs());
+    }
+
+    /** Returns whether calls may run, which they may not while the tasks agree on the start of the {@link HandlerDelays}. */
+    boolean pollHandlerDelays() {
+        Map<String, Duration> declared = application.eventTime().handlerDelays();
+        LogQueries queries = context.queries();
+        return !time.getHandlerDelays().needsStart(declared, queries)
+                || time.getHandlerDelays()
+                        .pollStart(
+                                declared,
+                                time.getStreamTimeMs(),
+                                stageHeaders == null ? null : queries.getWatermarks());
     }
 
     @Override
@@ -357,7 +376,9 @@ final class TaskScope implements TaskContext {
     /** See {@link InputPartitions#findMisrouting}, for the input of the current record. */
     @Nullable
     String findMisrouting(PartitionerEvidence evidence, byte[] key) {
-        return currentInput == null ? null : currentInput.getPartitions().findMisrouting(evidence, Partitioner.HASHES, key);
+        return currentInput == null
+                ? null
+                : currentInput.getPartitions().findMisrouting(evidence, Partitioner.HASHES, key);
     }
 
     CoveringRequest<Boolean> getPartitionCountConfirmation() {

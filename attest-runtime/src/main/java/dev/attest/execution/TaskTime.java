@@ -28,6 +28,7 @@ public final class TaskTime {
     private final @Nullable RecordTransaction transaction;
     private final SortedMap<String, EpochCorrection> corrections;
     private final WindowDeferrals deferrals;
+    private final HandlerDelays handlerDelays;
     private long streamTimeMs;
     private boolean isClockDisputed;
 
@@ -54,6 +55,7 @@ public final class TaskTime {
         streamTimeMs = progress.streamTimeMs();
         corrections = new TreeMap<>(EpochCorrection.readField(progress));
         deferrals = new WindowDeferrals(progress);
+        handlerDelays = new HandlerDelays(progress);
         isClockDisputed = ClockDispute.isOpenIn(progress);
         pendingTimeMs = parsePendingTimeMs(progress);
 
@@ -194,6 +196,10 @@ public final class TaskTime {
         deferrals.retainWindows(names);
     }
 
+    HandlerDelays getHandlerDelays() {
+        return handlerDelays;
+    }
+
     WindowDeferrals getDeferrals() {
         return deferrals;
     }
@@ -204,6 +210,7 @@ public final class TaskTime {
 
     void saveAttributes(Map<String, String> attributes) {
         deferrals.saveAttributes(attributes);
+        handlerDelays.saveAttributes(attributes);
         attributes.keySet().removeIf(name -> name.startsWith(ATTRIBUTE_PREFIX));
         if (pendingTimeMs <= streamTimeMs) {
             attributes.remove(PENDING_ATTRIBUTE_NAME);
@@ -321,6 +328,11 @@ public final class TaskTime {
             return operatorTimeMs == null
                     ? getVisibleTimeMs()
                     : Math.max(getVisibleTimeMs(), operatorTimeMs.getAsLong());
+        }
+
+        /** See {@link HandlerDelays#toHandlerTimeMs}. */
+        long getHandlerTimeMs() {
+            return handlerDelays.toHandlerTimeMs(storeName, getTimeMs());
         }
 
         /** Returns a time that no further call is below. */

@@ -7,6 +7,7 @@ import dev.attest.api.WindowStore;
 import dev.attest.store.KeyValueBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -58,18 +59,36 @@ final class TypedWindowStore<K, V> implements WindowStore<K, V> {
 
     @Override
     public boolean update(K key, long timestampMs, Supplier<V> initialValue, UnaryOperator<V> updater) {
+        return update(key, timestampMs, initialValue, updater, Integer.MAX_VALUE, value -> {});
+    }
+
+    @Override
+    public boolean update(
+            K key,
+            long timestampMs,
+            Supplier<V> initialValue,
+            UnaryOperator<V> updater,
+            int maxValueBytes,
+            Consumer<V> overflow) {
         byte[] keyBytes = keys.encode(key);
         long lastStartMs = timestampMs < 0 ? -1 : timestampMs - timestampMs % advanceMs;
         long minStartMs = Math.max(sizeMs - 1, timestampMs) - sizeMs + 1;
         long startMs = lastStartMs;
-        for (long timeMs = time.getTimeMs();
+        for (long timeMs = time.getHandlerTimeMs();
                 startMs >= minStartMs
                         && deferrals.getDueMs(spec, getCloseMs(startMs)) > timeMs
                         && startMs + sizeMs > closedEndMs;
                 startMs -= advanceMs) {
             byte[] queueKey = TimePrefix.prepend(getCloseMs(startMs), keyBytes);
             V value = readValue(queueKey);
-            queue.put(queueKey, values.encode(updater.apply(value == null ? initialValue.get() : value)));
+            V updated = updater.apply(value == null ? initialValue.get() : value);
+            byte[] bytes = values.encode(updated);
+            if (bytes.length <= maxValueBytes) {
+                queue.put(queueKey, bytes);
+            } else {
+                queue.delete(queueKey);
+                overflow.accept(updated);
+            }
         }
         if (startMs >= minStartMs || timestampMs < 0) {
             lateListener.onLateUpdate(spec, key, timestampMs, listWindows(startMs, minStartMs));

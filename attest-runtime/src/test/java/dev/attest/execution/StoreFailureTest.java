@@ -1,8 +1,5 @@
 package dev.attest.execution;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +12,7 @@ import dev.attest.api.Topic;
 import dev.attest.api.TransientException;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.log.Cursor;
+import dev.attest.log.FetchedRecords;
 import dev.attest.log.LogDescription;
 import dev.attest.log.LogReader;
 import dev.attest.program.Execution;
@@ -35,16 +33,20 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.Serdes;
@@ -56,6 +58,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoreFailureTest {
     private final StoreException failure = new CorruptionException("bad block");
     private Supplier<Object> lookups = () -> null;
+    private FetchedRecords records = FetchedRecords.copyOf(List.of(new ConsumerRecord<>(
+            "input",
+            0,
+            0,
+            0,
+            TimestampType.CREATE_TIME,
+            1,
+            1,
+            new byte[1],
+            new byte[1],
+            new RecordHeaders(),
+            Optional.empty())));
     private static final Topic<String, String> INPUT = Topic.of("input", Serdes.String(), Serdes.String());
     private static final KeyValueSpec<String, String> TABLE =
             KeyValueSpec.of("table", Serdes.String(), Serdes.String());
@@ -141,7 +155,20 @@ class StoreFailureTest {
         }
 
         assertThat(callCount).hasValue(2);
-        assertThat(execution.drain().outputs()).extracting(ProducerRecord::topic).containsExactly("dead-letters");
+        assertThat(execution.drain().outputs())
+                .extracting(ProducerRecord::topic)
+                .containsExactly("dead-letters");
+    }
+
+    @Test
+    void deadLetterOfAnUndecodedRecordSaysWhatItOmits() {
+        records = FetchedRecords.createUnreadable(new TopicPartition("input", 0), 0, 0, 0, "too large");
+        Execution execution = startExecution(task -> record -> {});
+
+        execution.processInput();
+
+        assertThat(execution.drain().outputs().iterator().next().headers().lastHeader("attest.error.omitted"))
+                .isNotNull();
     }
 
     private Execution startExecution(Function<TaskContext, Processor<String, String>> factory) {
@@ -151,20 +178,7 @@ class StoreFailureTest {
                 .addInput(INPUT, factory)
                 .setDeadLetterTopic("dead-letters")
                 .build();
-        Queue<Cursor.Batch> batches = new ArrayDeque<>(List.of(new Cursor.Batch(
-                List.of(new ConsumerRecord<>(
-                        "input",
-                        0,
-                        0,
-                        0,
-                        TimestampType.CREATE_TIME,
-                        1,
-                        1,
-                        new byte[1],
-                        new byte[1],
-                        new RecordHeaders(),
-                        Optional.empty())),
-                new InputPosition(1, 0))));
+        Queue<Cursor.Batch> batches = new ArrayDeque<>(List.of(new Cursor.Batch(records, new InputPosition(1, 0))));
         Cursor cursor =
                 createFake(Cursor.class, Map.of("poll", batches::poll, "getEndOffset", () -> 1L, "close", () -> null));
         WriteBuffer buffer = createFake(

@@ -47,7 +47,8 @@ class MaxDelayTest {
     @Test
     void stageWaitsForAnotherProducerOfItsTopic() {
         Topic<String, String> shared = Fixtures.createTopic("shared");
-        TestDriver driver = new TestDriver(defineRelay(shared).setMaxDelay(MAX_DELAY).build());
+        TestDriver driver =
+                new TestDriver(defineRelay(shared).setMaxDelay(MAX_DELAY).build());
         setClock(driver, 10_000);
         driver.send(INPUT, "key", "second", START_MS + 9_000);
         driver.send(INPUT, "key", "third", START_MS + 10_000);

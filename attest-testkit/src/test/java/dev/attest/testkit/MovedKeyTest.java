@@ -31,7 +31,9 @@ class MovedKeyTest {
         growInput();
 
         assertThat(KEYS).allSatisfy(key -> assertThat(listTasks(key)).hasSize(1));
-        assertThat(IntStream.range(0, Deployment.TASK_COUNT).map(task -> readKeys(task).size()).sum())
+        assertThat(IntStream.range(0, Deployment.TASK_COUNT)
+                        .map(task -> readKeys(task).size())
+                        .sum())
                 .isGreaterThan(KEYS.size());
     }
 

@@ -90,7 +90,6 @@ public final class JobApplication {
         if (settings.advancesWhenIdle()) {
             builder.advanceTimeWhenIdle(maxDelay);
         }
-        
     }
 
     private void addStore(Store store) {

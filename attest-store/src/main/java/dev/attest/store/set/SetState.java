@@ -1,9 +1,9 @@
 package dev.attest.store.set;
 
-import dev.attest.store.WindowedSetReader;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.store.FormatVersion;
+import dev.attest.store.WindowedSetReader;
 import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.ByteReader;
 import dev.attest.store.io.ByteWriter;

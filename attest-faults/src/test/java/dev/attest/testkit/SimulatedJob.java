@@ -1,0 +1,73 @@
+package dev.attest.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.attest.api.Application;
+import dev.attest.api.Topic;
+import dev.attest.control.ControlWriter;
+import dev.attest.execution.ApplicationProgram;
+import dev.attest.testkit.simulation.Scheduler;
+import dev.attest.testkit.simulation.SimulatedCluster;
+import dev.attest.testkit.simulation.SimulatedDisk;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.jspecify.annotations.Nullable;
+
+/** One worker of a job whose records are strings, with access to its cluster and its control topic. */
+final class SimulatedJob {
+    final Scheduler scheduler = new Scheduler(1);
+    final SimulatedCluster cluster = new SimulatedCluster(scheduler);
+    final ControlWriter operator;
+
+    private final SimulatedDisk disk = new SimulatedDisk(1);
+    private final ApplicationProgram program;
+    private final int taskCount;
+    private @Nullable DriverWorker worker;
+
+    SimulatedJob(Application application, int taskCount) {
+        this.taskCount = taskCount;
+        program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
+        cluster.createTopics(program.getTopics(), taskCount, 1 << 20);
+        operator = new ControlWriter(cluster.connect(), program.getTopics().getControl());
+    }
+
+    static Topic<String, String> createTopic(String name) {
+        return Topic.of(name, Serdes.String(), Serdes.String());
+    }
+
+    DriverWorker restartWorker() {
+        stopWorker();
+        worker = new DriverWorker(program, scheduler, scheduler, cluster, disk);
+        settle();
+        return worker;
+    }
+
+    void stopWorker() {
+        if (worker != null) {
+            worker.kill();
+            worker = null;
+        }
+    }
+
+    void settle() {
+        scheduler.runFor(20_000);
+    }
+
+    void sendRecord(Topic<?, ?> topic, int partition, String key, String value, long timestampMs) {
+        cluster.append(
+                new ProducerRecord<>(topic.name(), partition, timestampMs, key.getBytes(UTF_8), value.getBytes(UTF_8)));
+    }
+
+    /** Settles, and returns all committed values. */
+    List<String> readValues(Topic<?, ?> topic) {
+        settle();
+        return IntStream.range(0, taskCount)
+                .mapToObj(partition -> cluster.getPartition(new TopicPartition(topic.name(), partition)))
+                .flatMap(partition -> partition.readCommitted(0).stream())
+                .map(record -> new String(record.value(), UTF_8))
+                .toList();
+    }
+}

@@ -1,0 +1,11 @@
+# `merge` of a source and a stage gave a key two states
+
+**Found by** a model tester. 149 of 200 keys of a librdkafka producer were counted twice from 1.
+
+**Cause.** Both sides counted as partitioned, but one by the producer's hash and the other by murmur2.
+
+**Fix.** Such a merged stream is not partitioned, so the next stateful step adds a stage. A halt at the first key that contradicts murmur2 would cost nothing, but gives no result.
+
+**Test.** `ChainedStepsTest.mergeOfASourceAndAStageGivesAKeyOneState`.
+
+**Cost.** Such a job gains a stage at the upgrade, also if its producer uses murmur2.
