@@ -39,6 +39,7 @@ final class Scheduler {
         void run(byte[] queueKey) throws Exception;
 
         /** Follows the deletion of an entry that an operator skips. */
+        @SuppressWarnings("UnusedVariable") // The action of timers reads it.
         default void skip(byte[] queueKey) throws Exception {}
     }
 
@@ -286,7 +287,7 @@ final class Scheduler {
 
                 @Override
                 public void skip(byte[] queueKey) throws Exception {
-                    timers.fireTimer(queueKey, handler::onSkip);
+                    timers.fireTimer(queueKey, (key, timeMs) -> handler.onSkip(key, timeMs));
                 }
             };
         });
