@@ -57,7 +57,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A failed read must never be mistaken for an absent key or for a bad record, whatever user code does with it. */
 class StoreFailureTest {
     private final StoreException failure = new CorruptionException("bad block");
-    private Supplier<Object> lookups = () -> null;
+    private Supplier<CompletableFuture<Void>> lookups = () -> null;
     private FetchedRecords records = FetchedRecords.copyOf(List.of(new ConsumerRecord<>(
             "input",
             0,
@@ -186,7 +186,7 @@ class StoreFailureTest {
                 Map.of(
                         "getKeyValueStore", () -> createFake(KeyValueBuffer.class, Map.of()),
                         "getWindowedSet", () -> createFake(WindowedSetBuffer.class, Map.of()),
-                        "startLookups", () -> lookups.get(),
+                        "startLookups", () -> (Object) lookups.get(),
                         "setExpiryTimeMs", () -> null));
         var topic = new LogDescription.Topic(new UUID(0, 0), List.of(0), 1 << 20);
         return new ApplicationProgram(application, "test")
