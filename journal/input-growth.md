@@ -50,7 +50,7 @@ the head is selected: another partition can receive an earlier record before the
 
 A timestamp merge does not reproduce the live order, in which an idle partition is skipped. If a retry has an earlier timestamp than
 its payment, the replay would accept the other one. `attest recover` therefore reads the order from the results, and commits it as runs of
-(partition, end offset). A cut-over from a backup still merges by timestamp, and its comparison refuses a difference.
+(partition, end offset). A cut-over from a backup [admits the payments in steps](cutover-order-of-a-grown-input.md) instead.
 
 ## Other counts
 

@@ -47,3 +47,7 @@ commit could hold the offsets. The offsets are now in the import ledger of task 
 The old application's offset had passed the backup, so the backup looked outdated. Every commit states the digest of the totals, and every
 accepted payment changes it. The cut-over now reads the old changelog backwards, and passes if that digest and the stream time are
 constant from the backup's offset on. It still needs `--old-input-drained`, because an unread payment looks the same.
+
+## A foreign transaction in the output
+
+The audit could halt a task at the first committed transaction of another producer in its output partition. That was examined and not built. In history A, the paused old producer repeats a result there. In history B, a second system shares the topic, which is permitted. The old system's format is unknown, so its records cannot be told from the other's, and B would halt for good. In A the halt would come after the repeat, and would stop the right writer instead of the wrong one. `RestoreSimulationTest.resultOfAnUnidentifiedOldProducerHaltsTheTask` is a known bug.

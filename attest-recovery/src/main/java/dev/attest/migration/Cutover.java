@@ -103,11 +103,18 @@ public final class Cutover {
             throw new IllegalStateException(
                     "An import is running or was killed. Let it finish or run it again, then repeat this command");
         }
+        boolean isGrown = input.partitionCount() > tasks.getSession().getPartitionCount();
+        OrderedReplay ordered = new OrderedReplay(
+                replay,
+                isGrown && !phases.hasAnyTakenOver()
+                        ? observePredecessors().findOldOutput().orElse(null)
+                        : null);
         long[] groupOffsets = follower == null
                 ? replay.getStartOffsets()
-                : follower.followGroup(phases, restore.getProperties(), request.isOldSystemStopped(), replay.output());
+                : follower.followGroup(
+                        ordered, phases, restore.getProperties(), request.isOldSystemStopped(), replay.output());
         if (!phases.listPendingPartitions().isEmpty()) {
-            takeOver(phases.listPendingPartitions(), groupOffsets);
+            takeOver(ordered, phases.listPendingPartitions(), groupOffsets);
         }
         Replay.waitUntil(input.cluster(), this::areAllTasksLive, replay.stalledTask(), replay.output());
         // The answer to this request publishes the offsets at the end of the replay.
@@ -119,7 +126,7 @@ public final class Cutover {
         }
     }
 
-    private void takeOver(List<Integer> pendingPartitions, long[] groupOffsets) {
+    private void takeOver(OrderedReplay ordered, List<Integer> pendingPartitions, long[] groupOffsets) {
         Predecessors fenced = observePredecessors();
         fenced.fenceApplications(replay.output());
         // They could commit payments and import rows until the fence.
@@ -128,6 +135,9 @@ public final class Cutover {
         TakeoverPlanner.Takeover takeover = new ResultCheck(replay, restore, predecessors)
                 .planTakeover(pendingPartitions, oldSystem == null ? null : groupOffsets);
         long[] offsets = input.fillOffsets(takeover.resultOffsets(), groupOffsets);
+        if (!takeover.expectedDigests().isEmpty()) {
+            ordered.admitPayments(offsets);
+        }
         // A concurrent run can have extended the replay.
         TaskPhases phases = takeover.expectedDigests().isEmpty() ? replay.readPhases() : replay.replayPayments(offsets);
         review.checkTasks(

@@ -55,7 +55,12 @@ final class GroupFollower {
     }
 
     /** Returns the group's final offsets. {@code properties} are those of the ledgers. */
-    long[] followGroup(TaskPhases phases, Map<String, String> properties, boolean isStopped, PrintWriter output) {
+    long[] followGroup(
+            OrderedReplay ordered,
+            TaskPhases phases,
+            Map<String, String> properties,
+            boolean isStopped,
+            PrintWriter output) {
         String producerOutput = isApplicationGroup
                 ? null
                 : tasks.readMetadata().findOutputTopic().orElseThrow();
@@ -70,7 +75,7 @@ final class GroupFollower {
         Optional<String> stalledTask = Optional.empty();
         for (long pollCount = 0; ; pollCount++) {
             long[] offsets = requireNoOverlap(checkOffsets(input.fetchGroupOffsets(groupId)), phases);
-            replay.admitPayments(offsets);
+            ordered.admitPayments(offsets);
             history.add(offsets);
             long[] expected = history.size() > MAX_LAG_POLLS ? history.remove(0) : history.get(0);
             long lag = replay.measureLag(isApplicationGroup && isStopped ? offsets : expected);

@@ -1,9 +1,11 @@
 package dev.attest.faults.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.MigrationFixture.Job;
 import dev.attest.log.PublishedOffset;
 import dev.attest.migration.CutoverRequest;
@@ -15,11 +17,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore continues the history that its backup reflects, or is refused. Application "old" has accepted one payment of 100. */
 class RestoreSimulationTest {
@@ -177,6 +182,71 @@ class RestoreSimulationTest {
 
         assertThat(expected.subList(2, 4)).allMatch(result -> result.contains("duplicate"));
         assertThat(replayAfterImport(ids, 4)).isEqualTo(expected);
+    }
+
+    /** The import has followed the payment, but a history in which it has preceded it has the same files and results. */
+    @Test
+    @KnownBug("the reuse of an expired ID")
+    void repeatedImportProlongsNoWindow() {
+        exportFirstPayment();
+        sendPayment("reused", 10, START_MS + PERIOD_MS);
+        assertThat(fixture.readResults("output", 2)).hasSize(2);
+        List<Path> ids = writeIds("m,other," + (START_MS + 4 * PERIOD_MS));
+        old.importFiles(ids);
+        old.killWorker();
+        Job next = restoreBackup("new", "output");
+        next.importFiles(ids);
+        cutOver(next, null);
+
+        sendPayment("reused", 10, START_MS + 9 * PERIOD_MS);
+        assertThat(fixture.readResults("output", 3).get(2))
+                .as("the reuse of an expired ID")
+                .contains("accepted");
+    }
+
+    @Test
+    @KnownBug("halts after a foreign result")
+    void resultOfAnUnidentifiedOldProducerHaltsTheTask() {
+        Job next = fixture.new Job("new", "input", "output", 1, true);
+        sendPayment("first", 100, START_MS);
+        resetGroup("foreign", 0);
+        fixture.runCommand(MigrationFixture.createCutover(
+                new CutoverRequest(next.id, next.input, null, List.of(), true, false, Set.of(), Set.of()), "foreign"));
+        assertThat(fixture.readResults("output", 1)).hasSize(1);
+
+        var transaction = fixture.cluster.beginTransaction();
+        transaction.append(new ProducerRecord<>("output", 0, "m".getBytes(UTF_8), "first".getBytes(UTF_8)));
+        transaction.commit();
+        fixture.scheduler.runFor(120_000);
+        assertThat(next.readHalts()).as("halts after a foreign result").isNotEmpty();
+    }
+
+    /** Each payment of the merchant has an earlier timestamp than the one before it, in the other partition. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replayOfAGrownInputFollowsTheOrderOfTheResults(boolean followsGroup) {
+        exportFirstPayment();
+        fixture.cluster.addPartition("input");
+        fixture.scheduler.runFor(2_000);
+        for (int index = 1; index <= 4; index++) {
+            fixture.cluster.append(MigrationFixture.createPayment(
+                    new TopicPartition("input", index % 2),
+                    "m",
+                    "p" + index / 2,
+                    index,
+                    START_MS + 9_000 - 1_000 * index));
+            assertThat(fixture.readResults("output", 1 + index)).hasSize(1 + index);
+        }
+        fixture.scheduler.runFor(2_000);
+        old.killWorker();
+
+        cutOver(restoreBackup("new", "output"), followsGroup ? "old" : null);
+        sendPayment("next", 1_000, START_MS);
+        assertThat(fixture.readResults("output", 6))
+                .hasSize(6)
+                .last()
+                .asString()
+                .contains("\"total_minor\":1107,");
     }
 
     @Test
