@@ -169,4 +169,25 @@ class SnapshotLineageTest extends RegionTestBase {
                 .asString()
                 .contains(tombstone);
     }
+
+    /** The store has a lineage of three changelogs, which the command records one at a time. */
+    @Test
+    void interruptedFailoverKeepsTheNewestChangelog() {
+        mirrorUpToSnapshot();
+        for (int round = 0; round < 2; round++) {
+            failOver();
+            takeSnapshot();
+            run.source.stopWorkers();
+            run.startTarget();
+            run.mirrorAll();
+        }
+        run.stopSource();
+        String prefix = run.source.getChangelogId() + "/0/";
+        printedLines.clear();
+        for (int crashCount = 0; !run.target.runRestore(/* isSourceStopped= */ true, Set.of(), crashCount); ) {
+            crashCount++;
+        }
+        assertThat(printedLines).filteredOn(line -> line.startsWith("Task 0: snapshot")).allMatch(line -> line.contains(prefix));
+        run.checkTarget();
+    }
 }
