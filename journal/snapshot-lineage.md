@@ -15,4 +15,6 @@ A restore of 0.4.0 recorded every changelog in the store as replaced. So the rec
 
 **Wrong guess.** That a task has its first commit when the command starts. A failback from this cluster's own snapshots did not wait for it, found no waiting task, and exited with 0 without a state. `--source-stopped` now waits for each task.
 
+**A bug of the first version.** It recorded the predecessors in the order of their IDs. A command that was killed between two records then took the older changelog for the newest, and printed a false loss. A soak of failovers with killed commands found it. The newest is now recorded first (`SnapshotLineageTest.interruptedFailoverKeepsTheNewestChangelog`).
+
 **Cost.** One manifest and one takeover record are read for each changelog. **Remainder.** If the store has only another environment's snapshots, a failover cannot tell.

@@ -74,7 +74,12 @@ final class MirrorRestore {
         }
         Repin.requirePinned(log);
         if (!log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
-            throw new RefusalException("a failover needs feature level 4 on this cluster; see 'attest upgrade status'");
+            MirroredTask first = tasks.get(0);
+            if (!log.followsLostControlTopic(first.getPartition())) {
+                throw new RefusalException("a failover needs feature level 4 on this cluster; see 'attest upgrade status'");
+            }
+            // Workers that find evidence of an earlier run halt at the lowest level.
+            ControlRestoration.restoreFeatureLevel(log, first.getPartition(), first.getSnapshot().getCommit());
         }
         for (MirroredTask task : tasks) {
             log.printLine(task.describePlan());

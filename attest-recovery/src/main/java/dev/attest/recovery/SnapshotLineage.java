@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import java.util.LinkedHashSet;
 import dev.attest.control.ControlRecord;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.Loss;
@@ -42,8 +43,8 @@ final class SnapshotLineage {
     /** Those of all predecessors, with or without snapshots. */
     private final Set<UUID> predecessorIds = new TreeSet<>();
 
-    /** Whether the log does not name the newest predecessor, which can then have had successors without a snapshot. */
-    private boolean isInferred;
+    /** Whether the newest predecessor can have had successors without a snapshot, because no halt or snapshot names it. */
+    private boolean mayHaveLaterPredecessor;
 
     /** Whether the store has changelogs that can precede the oldest of {@link #predecessors}. */
     private boolean isUndecided;
@@ -77,7 +78,6 @@ final class SnapshotLineage {
             if (selected.isEmpty()) {
                 throw new RefusalException("--changelog " + selectedId + " has no snapshot. The store has " + stored);
             }
-            isInferred = !knownIds.contains(selectedId);
             addPredecessors(selected);
         } else if (!knownIds.isEmpty()) {
             addPredecessors(filterStored(changelog -> knownIds.contains(changelog.id())));
@@ -85,6 +85,9 @@ final class SnapshotLineage {
         } else if (selectedId == null && !others.isEmpty()) {
             inferPredecessors(others, isFailover);
         }
+        mayHaveLaterPredecessor = !predecessors.isEmpty()
+                && !formerIds.contains(predecessors.get(0).id())
+                && others.size() == stored.size();
         predecessorIds.addAll(knownIds);
         predecessors.forEach(changelog -> predecessorIds.addAll(changelog.predecessorIds()));
         // A restore of release 0.4.0 has recorded every changelog in the store as a predecessor.
@@ -123,7 +126,6 @@ final class SnapshotLineage {
                 return;
             }
             if (MirrorRestore.isWaiting(last) || (last == null && log.findCause(task) != null)) {
-                isInferred = true;
                 addPredecessors(others);
                 return;
             }
@@ -250,8 +252,11 @@ final class SnapshotLineage {
     /** Adds the steps that must precede the adoption of a snapshot by each of the halted or waiting {@code tasks}. */
     void addSteps(List<Integer> tasks) {
         List<StoredErasure> erasures = readErasures(log, source.store());
-        Set<UUID> ids = new TreeSet<>(predecessorIds);
-        if (isInferred && !predecessors.isEmpty()) {
+        // A command that is repeated after the first of these records derives the others from it.
+        Set<UUID> ids = new LinkedHashSet<>();
+        predecessors.forEach(changelog -> ids.add(changelog.id()));
+        ids.addAll(predecessorIds);
+        if (mayHaveLaterPredecessor) {
             erasures.stream()
                     .filter(erasure -> erasure.replacedChangelogs()
                                     .contains(predecessors.get(0).id())
