@@ -1,6 +1,5 @@
 package dev.attest.recovery;
 
-import java.util.LinkedHashSet;
 import dev.attest.control.ControlRecord;
 import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.Loss;
@@ -14,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

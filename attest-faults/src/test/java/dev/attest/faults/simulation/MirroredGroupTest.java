@@ -13,14 +13,14 @@ class MirroredGroupTest extends RegionTestBase {
         takeSnapshot();
         run.source.stopWorkers();
         run.startTarget();
-        return run.source.getCluster().getGroupOffsets("app").get(INPUT);
+        return run.source.getCluster().getGroupOffsets().get(INPUT);
     }
 
     @Test
     void tasksWaitDespiteOffsetsOfTheOtherChangelog() {
         PublishedOffset offset = startTargetAfterPayments();
         assertThat(offset.metadata()).isNotEmpty();
-        run.target.getCluster().getGroupOffsets("app").put(INPUT, offset);
+        run.target.getCluster().getGroupOffsets().put(INPUT, offset);
         run.mirrorAll();
         run.waitForRunningTasks(run.target);
         failOver();
@@ -30,7 +30,7 @@ class MirroredGroupTest extends RegionTestBase {
     @Test
     void failoverFollowsOffsetsWithoutMetadata() {
         PublishedOffset offset = startTargetAfterPayments();
-        run.target.getCluster().getGroupOffsets("app").put(INPUT, new PublishedOffset(offset.offset(), ""));
+        run.target.getCluster().getGroupOffsets().put(INPUT, new PublishedOffset(offset.offset(), ""));
         run.mirrorAll();
         run.runFor(10_000);
         failOver();

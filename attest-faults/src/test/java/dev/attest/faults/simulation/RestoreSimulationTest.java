@@ -234,7 +234,7 @@ class RestoreSimulationTest {
                     "m",
                     "p" + index / 2,
                     index,
-                    START_MS + 9_000 - 1_000 * index));
+                    START_MS + 9_000 - 1_000L * index));
             assertThat(fixture.readResults("output", 1 + index)).hasSize(1 + index);
         }
         fixture.scheduler.runFor(2_000);

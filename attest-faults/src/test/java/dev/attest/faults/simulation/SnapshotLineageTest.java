@@ -187,7 +187,9 @@ class SnapshotLineageTest extends RegionTestBase {
         for (int crashCount = 0; !run.target.runRestore(/* isSourceStopped= */ true, Set.of(), crashCount); ) {
             crashCount++;
         }
-        assertThat(printedLines).filteredOn(line -> line.startsWith("Task 0: snapshot")).allMatch(line -> line.contains(prefix));
+        assertThat(printedLines)
+                .filteredOn(line -> line.startsWith("Task 0: snapshot"))
+                .allMatch(line -> line.contains(prefix));
         run.checkTarget();
     }
 }
