@@ -31,6 +31,8 @@ record RepeatedImportCheck(ApplicationTasks tasks, Applications applications, Li
             ImportAudit audit = id.equals(tasks.getApplicationId())
                     ? null
                     : auditApplication(
+                            tasks.getCluster(),
+                            applications,
                             id,
                             isExported ? backupOffsets : Collections.nCopies(backupOffsets.size(), 0L),
                             !isExported);
@@ -65,12 +67,13 @@ record RepeatedImportCheck(ApplicationTasks tasks, Applications applications, Li
     }
 
     /** Returns null if nothing shows how far the import topic of {@code id} was written. */
-    private @Nullable ImportAudit auditApplication(String id, List<Long> startOffsets, boolean acceptsBackup) {
+    static @Nullable ImportAudit auditApplication(
+            Cluster cluster, Applications applications, String id, List<Long> startOffsets, boolean acceptsBackup) {
         int taskCount = startOffsets.size();
         String name = Payments.IMPORTS.resolveName(id);
-        TopicView topic = tasks.getCluster().findTopic(name).orElse(null);
+        TopicView topic = cluster.findTopic(name).orElse(null);
         List<ImportRun> runs = applications.getHistory(id).listRuns();
-        Map<TopicPartition, Long> published = tasks.getCluster().fetchGroupOffsets(id);
+        Map<TopicPartition, Long> published = cluster.fetchGroupOffsets(id);
         if (Stream.concat(
                                         runs.stream().map(ImportRun::topicId),
                                         Stream.ofNullable(topic)

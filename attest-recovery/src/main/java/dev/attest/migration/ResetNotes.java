@@ -3,6 +3,7 @@ package dev.attest.migration;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.HaltNote;
 import dev.attest.log.Log;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +50,10 @@ record ResetNotes(Cluster cluster, Applications applications, String application
         var otherFiles = applications.getHistory(id).listImportedFiles();
         // A repeated file with totals reverts the predecessor's later ones, unless those were repeated after it.
         var revertedFiles = ImportAudit.listMissingFiles(ImportAudit.listRevertedFiles(otherFiles, ownFiles), ownFiles);
-        if (!ImportAudit.listMissingFiles(ownFiles, otherFiles).isEmpty() || !revertedFiles.isEmpty()) {
+        if (!ImportAudit.listMissingFiles(ownFiles, otherFiles).isEmpty()
+                || !revertedFiles.isEmpty()
+                || hasErasure(own)
+                || mayHaveUnrecordedImports(own)) {
             notes.add(HaltNote.IMPORTS_RESET);
         }
         notes.addAll(Set.of(HaltNote.DIVERGED, HaltNote.REPLACED));
@@ -65,6 +69,27 @@ record ResetNotes(Cluster cluster, Applications applications, String application
             }
         }
         return true;
+    }
+
+    /** A tombstone has a hash that depends on the application ID, so no other application can repeat it. */
+    private boolean hasErasure(ApplicationMetadata own) {
+        return IntStream.range(0, own.getTaskCount(applicationId))
+                .anyMatch(
+                        task -> !own.control().getErasures().getTombstones(task).isEmpty());
+    }
+
+    /** The record of the predecessors and those of the imports end together, with the control topic. */
+    private boolean mayHaveUnrecordedImports(ApplicationMetadata own) {
+        if (applications.getHistory(applicationId).hasPredecessorsRecord()) {
+            return false;
+        }
+        ImportAudit audit = RepeatedImportCheck.auditApplication(
+                cluster,
+                applications,
+                applicationId,
+                Collections.nCopies(own.getTaskCount(applicationId), 0L),
+                /* acceptsBackup= */ true);
+        return audit == null || audit.describeUnknownRows() != null;
     }
 
     static List<ControlRecord.Halt> listHalts(String id, ApplicationMetadata metadata, HaltNote note) {

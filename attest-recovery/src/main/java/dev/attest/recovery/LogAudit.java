@@ -15,8 +15,10 @@ import dev.attest.log.PositionLostException;
 import dev.attest.protocol.InputTopicIds;
 import dev.attest.store.CommitHeader;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
 import dev.attest.task.CommitSupplements;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
@@ -99,6 +101,16 @@ public final class LogAudit implements AutoCloseable {
                 }
             }
         });
+        MoveInput.listUnreadPartitions(agreement, progress, topic -> listPartitions(topic, partition), partition)
+                .forEach(input ->
+                        InputProbe.checkPosition(inputReader, input, new InputPosition(0, -1), source.getScheduling()));
+    }
+
+    private List<TopicPartition> listPartitions(String topic, int task) {
+        LogDescription.Topic described = description.topics().get(topic);
+        return described == null
+                ? List.of()
+                : InputNames.listPartitions(topic, task, source.getPartitionCount(), described.getPartitionCount());
     }
 
     @Override

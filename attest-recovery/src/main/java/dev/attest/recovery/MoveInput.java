@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -141,20 +142,26 @@ public final class MoveInput {
      */
     static InputProgress addUnreadPartitions(DamagedLog log, int task, InputProgress progress) {
         SortedMap<String, InputPosition> positions = new TreeMap<>(progress.positions());
-        Agreement agreement = log.getControl().getAgreement();
-        progress.positions().forEach((topic, position) -> {
-            if (agreement != null
-                    && agreement.getDefinition().isOnlyInput(topic)
-                    && !FormerPositions.isFormer(position)) {
-                for (TopicPartition input : log.listPartitions(topic, task)) {
-                    if (AddedPartitions.startsAtZero(progress, log.getName(input))
-                            && InputProbe.getOffsets(log, input).start() > 0) {
-                        positions.put(log.getName(input), new InputPosition(0, -1));
-                    }
-                }
-            }
-        });
+        listUnreadPartitions(log.getControl().getAgreement(), progress, topic -> log.listPartitions(topic, task), task)
+                .stream()
+                .filter(input -> InputProbe.getOffsets(log, input).start() > 0)
+                .forEach(input -> positions.put(log.getName(input), new InputPosition(0, -1)));
         return progress.withPositions(positions);
+    }
+
+    /** Returns the added partitions in which {@code task} has no position, and that its owner reads from offset 0. */
+    static List<TopicPartition> listUnreadPartitions(
+            @Nullable Agreement agreement,
+            InputProgress progress,
+            Function<String, List<TopicPartition>> listPartitions,
+            int task) {
+        return progress.positions().entrySet().stream()
+                .filter(entry -> agreement != null
+                        && agreement.getDefinition().isOnlyInput(entry.getKey())
+                        && !FormerPositions.isFormer(entry.getValue()))
+                .flatMap(entry -> listPartitions.apply(entry.getKey()).stream())
+                .filter(input -> AddedPartitions.startsAtZero(progress, InputNames.formatName(input, task)))
+                .toList();
     }
 
     /** Compaction has removed versions of the rows of {@code table} that another input's unprocessed records can need. */

@@ -22,8 +22,9 @@ final class ReplacementCheck {
                     Loss.Kind.MISSING_IMPORTS,
                     partition,
                     policy.mayRepeat(),
-                    prefix + "had imports that this one lacks, and 'attest reset' has deleted"
-                            + " them. Pass --repeat-results, and import the rows again");
+                    prefix
+                            + "had imports that this one lacks, or erasures, or has lost its record of them. 'attest reset' has deleted"
+                            + " them. Pass --repeat-results, and repeat those imports and erasures");
         }
         if (log.hasNote(partition, HaltNote.OTHER_OUTPUT) && !policy.isMatchConfirmed()) {
             log.addLoss(

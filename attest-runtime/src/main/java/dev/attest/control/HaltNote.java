@@ -20,6 +20,6 @@ public enum HaltNote {
     REPLACED,
     /** An application that has replaced the task has another output. */
     OTHER_OUTPUT,
-    /** An application that has replaced the task was reset with imports that the task lacks. */
+    /** An application that has replaced the task was reset with imports or erasures that the task can lack. */
     IMPORTS_RESET
 }

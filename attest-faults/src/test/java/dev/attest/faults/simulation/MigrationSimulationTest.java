@@ -1,9 +1,14 @@
 package dev.attest.faults.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.config.ConfigurationException;
+import dev.attest.control.ControlCodec;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltNote;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.InputPhase;
 import dev.attest.faults.simulation.MigrationFixture.Job;
@@ -15,6 +20,7 @@ import dev.attest.migration.RetiredInput;
 import dev.attest.migration.Risk;
 import dev.attest.payments.ImportBatch;
 import dev.attest.payments.ImportContent;
+import dev.attest.program.Erasure;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import dev.attest.store.CommitChain;
@@ -28,6 +34,7 @@ import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -129,6 +136,40 @@ class MigrationSimulationTest {
         Job next = fixture.new Job("new", "input", "output", 4, true);
 
         assertThatThrownBy(() -> next.importBackup(positions)).hasMessageContaining("task.count=2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "erasure", "lost history"})
+    void resetTellsThePredecessorWhatItCanLack(String event) {
+        fixture = new MigrationFixture(1, directory);
+        Job old = startOldJob(1);
+        Path positions = old.exportState();
+        old.killWorker();
+        Job next = fixture.new Job("new", "input", "output", 1, true);
+        next.importBackup(positions);
+        fixture.runCommand(createCutover(createRequest(next, positions, null), false));
+        next.killWorker();
+        TopicPartition control = Topics.createInternal("new").getControl();
+        if (event.equals("erasure")) {
+            var unused = new ControlWriter(fixture.cluster.connect(), control)
+                    .append(new ControlRecord.CommittedErasure(0, Erasure.createRequest(new UUID(0, 1), "hash")));
+        } else if (event.equals("lost history")) {
+            fixture.cluster.getPartition(control).readCommitted(0).stream()
+                    .filter(record -> new String(record.key(), UTF_8).matches("import/.*|predecessors"))
+                    .forEach(record ->
+                            fixture.cluster.append(new ProducerRecord<>(control.topic(), 0, record.key(), null)));
+        }
+        fixture.scheduler.runFor(1_000);
+
+        fixture.runCommand(cluster -> new Reset(cluster, "new", null, true).resetApplication(false));
+
+        ControlRecord.Halt halt =
+                fixture.cluster.getPartition(Topics.createInternal("old").getControl()).readCommitted(0).stream()
+                        .filter(record -> new String(record.key(), UTF_8).equals("halt/0"))
+                        .map(record -> (ControlRecord.Halt) ControlCodec.decodeValue(record.value()))
+                        .reduce((earlier, later) -> later)
+                        .orElseThrow();
+        assertThat(halt.hasNote(HaltNote.IMPORTS_RESET)).isEqualTo(!event.equals("nothing"));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.attest.faults.KnownBug;
 import dev.attest.testkit.simulation.SimulatedPartition;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +17,12 @@ class SlowReseedTest extends RecoveryTestBase {
     @Test
     void reseedOutlastsTheDefaultTransactionTimeout() {
         requireReseed(60_000, 90_000);
+    }
+
+    @Test
+    @KnownBug("reseed with a transaction of 1000000 ms")
+    void reseedOutlastsTheBrokersLongestTransaction() {
+        requireReseed(900_000, 1_000_000);
     }
 
     private void requireReseed(long transactionTimeoutMs, long durationMs) {

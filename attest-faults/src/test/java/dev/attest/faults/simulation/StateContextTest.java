@@ -383,6 +383,19 @@ class StateContextTest {
         assertThat(first.processRecord()).isEqualTo("[11]");
     }
 
+    @Test
+    void recoveryFindsDeletedRecordsOfAnAddedPartitionBeforeAnyWorker() {
+        first.runVersion();
+        first.stopWorker();
+        first.region.getCluster().addPartition(Region.INPUT);
+        first.region.getCluster().append(new ProducerRecord<>(Region.INPUT, 1, new byte[1], new byte[1]));
+        first.runFor(1_000);
+        first.region.environment.getPartition(Region.INPUT, 1).deleteBefore(1);
+
+        assertThat(describeLosses(first.runCommand(Recovery::resumeTasks), Loss.Kind.MISSING_RESULTS))
+                .isNotEmpty();
+    }
+
     private void expireEvidence() {
         first.region.getCluster().getGroupOffsets().clear();
         first.region.getCluster().expireTransactionalIds();
