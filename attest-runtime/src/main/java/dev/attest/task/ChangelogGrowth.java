@@ -7,6 +7,7 @@ import dev.attest.store.InputProgress;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -79,11 +80,12 @@ final class ChangelogGrowth {
                 : "1;" + commit.rebuildStart().sequence() + ";" + (minTimeMs == Long.MAX_VALUE ? 0 : minTimeMs) + ";";
     }
 
-    /** Returns whether stream time trails the brokers' clock by more than the window of a set. */
+    /** Returns whether stream time trails the brokers' clock by more than the window of a set. Before a reading, the last owner's finding holds. */
     private boolean isReplaying(CommitHeader commit) {
-        long lagMs = context.queries().getBrokerClock().estimateTimeMs().orElse(0)
-                - commit.progress().streamTimeMs();
-        return lagMs / 1_000 > minWindowSeconds;
+        OptionalLong timeMs = context.queries().getBrokerClock().estimateTimeMs();
+        return timeMs.isEmpty()
+                ? commit.progress().attributes().containsKey(RETAINED_ATTRIBUTE)
+                : (timeMs.getAsLong() - commit.progress().streamTimeMs()) / 1_000 > minWindowSeconds;
     }
 
     boolean isRewriteDue() {
