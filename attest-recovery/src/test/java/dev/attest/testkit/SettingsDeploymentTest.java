@@ -1,5 +1,9 @@
 package dev.attest.testkit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.attest.testkit.Deployment.TASK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -94,6 +98,28 @@ class SettingsDeploymentTest {
         assertResults("a", "b");
     }
 
+    /** Only task 0 has passed the start, so the others could pass it with settings that task 0 refuses. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noTaskPassesAStartWhoseChangeAnotherTaskRefuses(boolean isAdded) {
+        Application withSetting = defineApplication("1", LATER);
+        deployment.deploy(isAdded ? PLAIN : withSetting, 0);
+        processValue("a", NOW);
+        deployment.cluster.append(new ProducerRecord<>("input", 0, LATER.toEpochMilli(), null, "early".getBytes(UTF_8)));
+        deployment.settle();
+
+        deployment.restartWorker(0, isAdded ? withSetting : PLAIN);
+        deployment.sendToAll("input", "b", NOW.toEpochMilli());
+        deployment.sendToAll("input", "c", LATER.toEpochMilli());
+        deployment.scheduler.runFor(60_000);
+        assertThat(deployment.readValues("output", 1)).containsExactly("a", "b");
+        rollBack(isAdded ? PLAIN : withSetting);
+
+        for (int task = 0; task < TASK_COUNT; task++) {
+            assertThat(deployment.readValues("output", task)).last().isEqualTo(isAdded ? "c" : "c1");
+        }
+    }
+
     @Test
     void settingsBindAfterTheLossOfTheControlTopic() {
         Application original = defineApplication("1", Instant.EPOCH);
@@ -114,6 +140,10 @@ class SettingsDeploymentTest {
         deployment.scheduler.runFor(60_000);
         assertThat(deployment.readValues("output", 0)).hasSize(1);
 
+        rollBack(original);
+    }
+
+    private void rollBack(Application original) {
         deployment.killWorker(0);
         deployment.readControl().getRoster().listMembers().forEach(member -> {
             var unused = deployment.operator.appendTombstone(member);

@@ -83,6 +83,7 @@ public final class ControlCodec {
     private static final int ERASURE_REPORT = 68;
     private static final int COMMITTED_ERASURE = 69;
     private static final int SNAPSHOT_STORE = 70;
+    private static final int TASK_SETTINGS = 77;
     private static final int WRAPPER_PARTITION = Integer.MAX_VALUE;
 
     /** A reader skips an unknown type from this one on, and refuses a lower one. */
@@ -173,6 +174,8 @@ public final class ControlCodec {
             key = "replaced-changelog/" + changelog.topicId();
         } else if (record instanceof ControlRecord.SnapshotStore store) {
             key = "snapshot-store/" + store.uri();
+        } else if (record instanceof ControlRecord.TaskSettings accepted) {
+            key = "settings/" + accepted.partition();
         } else if (record instanceof CommitSupplement supplement) {
             key = "supplement/" + supplement.partition();
         } else if (record instanceof TaskProducers producers) {
@@ -255,6 +258,8 @@ public final class ControlCodec {
             writer.writeLong(REPLACED_CHANGELOG).writeUuid(changelog.topicId());
         } else if (record instanceof ControlRecord.SnapshotStore store) {
             writer.writeLong(SNAPSHOT_STORE).writeString(store.uri());
+        } else if (record instanceof ControlRecord.TaskSettings accepted) {
+            writer.writeLong(TASK_SETTINGS).writeLong(accepted.partition()).writeBytes(SETTINGS_CODEC.encode(accepted.settings()));
         } else if (record instanceof ControlRecord.ErasureRequest request) {
             writer.writeLong(ERASURE_REQUEST).writeBytes(ERASURE_REQUEST_CODEC.encode(request));
         } else if (record instanceof ControlRecord.ErasureReport report) {
@@ -394,6 +399,7 @@ public final class ControlCodec {
                 && type != SNAPSHOT_REQUEST
                 && type != REPLACED_CHANGELOG
                 && type != SNAPSHOT_STORE
+                && type != TASK_SETTINGS
                 && (type < INPUT_START || type > COMMITTED_ERASURE)
                 && type != COMMIT_SUPPLEMENT
                 && type != TASK_PRODUCERS
@@ -434,6 +440,7 @@ public final class ControlCodec {
             case LEVEL_HOLD -> new LevelHold();
             case REPLACED_CHANGELOG -> new ControlRecord.ReplacedChangelog(reader.readUuid());
             case SNAPSHOT_STORE -> new ControlRecord.SnapshotStore(reader.readString());
+            case TASK_SETTINGS -> new ControlRecord.TaskSettings(reader.readCount(), SETTINGS_CODEC.decode(reader.readBytes()));
             case INPUT_START -> INPUT_START_CODEC.decode(reader.readBytes());
             case ERASURE_REQUEST -> ERASURE_REQUEST_CODEC.decode(reader.readBytes());
             case ERASURE_REPORT -> ERASURE_REPORT_CODEC.decode(reader.readBytes());

@@ -310,6 +310,11 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
+    public AcceptedSettings getAcceptedSettings() {
+        return visible.getAcceptedSettings();
+    }
+
+    @Override
     public InputStarts getInputStarts() {
         return visible.getInputStarts();
     }

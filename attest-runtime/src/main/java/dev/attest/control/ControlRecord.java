@@ -1,5 +1,6 @@
 package dev.attest.control;
 
+import dev.attest.program.AppliedSettings;
 import dev.attest.api.Partitioner;
 import dev.attest.log.OffsetRange;
 import dev.attest.program.Erasure;
@@ -281,6 +282,9 @@ public sealed interface ControlRecord {
 
     /** Has the positions at which a task has deleted entries, so that a replay deletes them there too. It stays for ever. */
     record CommittedErasure(int partition, Erasure tombstone) implements ControlRecord {}
+
+    /** The settings that a task's state permits, and with which its owner runs. It has no tombstone. */
+    record TaskSettings(int partition, AppliedSettings settings) implements ControlRecord {}
 
     /** A record of another release that this release may skip. It is never written. */
     record Unknown(int type) implements ControlRecord {}

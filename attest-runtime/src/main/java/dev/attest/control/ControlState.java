@@ -52,6 +52,7 @@ public final class ControlState implements ControlView {
     private final Roster roster = new Roster();
     private final Erasures erasures = new Erasures();
     private final InputStarts inputStarts = new InputStarts();
+    private final AcceptedSettings acceptedSettings = new AcceptedSettings();
     private final Endpoints endpoints = new Endpoints();
     private final List<Logged<Definition>> epochs = new ArrayList<>();
     private final List<Logged<Definition>> definitions = new ArrayList<>();
@@ -220,6 +221,8 @@ public final class ControlState implements ControlView {
             replacedChangelogs.add(changelog.topicId());
         } else if (record instanceof ControlRecord.SnapshotStore store) {
             snapshotStores.add(store.uri());
+        } else if (record instanceof ControlRecord.TaskSettings accepted) {
+            acceptedSettings.applyRecord(accepted);
         } else if (record instanceof ControlRecord.SnapshotRequest request) {
             snapshotRequest = isLive ? request : null;
         } else if (record instanceof ControlRecord.CommitSupplement supplement) {
@@ -341,6 +344,11 @@ public final class ControlState implements ControlView {
     @Override
     public Set<String> getSnapshotStores() {
         return Collections.unmodifiableSet(snapshotStores);
+    }
+
+    @Override
+    public AcceptedSettings getAcceptedSettings() {
+        return acceptedSettings;
     }
 
     @Override

@@ -106,6 +106,10 @@ public interface ControlView {
         return new InputStarts();
     }
 
+    default AcceptedSettings getAcceptedSettings() {
+        return new AcceptedSettings();
+    }
+
     default Erasures getErasures() {
         return new Erasures();
     }

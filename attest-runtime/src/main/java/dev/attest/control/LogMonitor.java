@@ -108,6 +108,10 @@ public final class LogMonitor implements AutoCloseable {
         return control.getFeatureLevel();
     }
 
+    public ControlView getControl() {
+        return control;
+    }
+
     /** Returns whether this worker has yet to set the {@linkplain Log#fetchStateFlag state flag}. */
     public boolean isStateFlagPending() {
         return stateFlagWriter.isPending();

@@ -77,7 +77,7 @@ final class IdleTime {
                 TimeJumpCheck.limitIdleTimeMs(check.brokerTimeMs(), maxDelayMs, time, queries.getWorkerTimeMs(clock));
         check = null;
         nextCheckMs = clock.getMonotonicMs() + MIN_CHECK_INTERVAL_MS;
-        return timeMs;
+        return TimeJumpCheck.limitBySettings(timeMs, time, queries);
     }
 
     private boolean hasReachedEnds(List<Request<Long>> endOffsets) {

@@ -140,6 +140,7 @@ final class TaskExecution implements Execution {
             order = createOrder();
             scope.startStoreTimes();
         }
+        context.queries().getSettingsGate().publishSettings(context.partition(), new AppliedSettings(application.settings()));
         scope.getAccess().enter();
         try {
             if (scope.getInputLayout().isOutdated()) {

@@ -1,5 +1,6 @@
 package dev.attest.execution;
 
+import dev.attest.program.SettingsGate;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
@@ -10,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Delays an advance of a task's time that the brokers' clock permits and the workers' does not. Either can be wrong, and the
  * advance would expire entries for good. The brokers' clock still decides the result ({@code journal/fast-broker-clock.md}).
+ * It also applies the limit of the {@link SettingsGate}.
  */
 final class TimeJumpCheck {
     private static final long READING_INTERVAL_MS = 1_000;
+    private static final long SETTINGS_POLL_INTERVAL_MS = 100;
 
     /** The workers' time can decrease by this much without changing the verdict on a task's time. */
     private static final long HYSTERESIS_MS = 600_000;
@@ -50,10 +53,16 @@ final class TimeJumpCheck {
         return (brokerTimeMs - delayMs > computeLimitMs(time, workerTimeMs) ? workerTimeMs : brokerTimeMs) - delayMs;
     }
 
+    /** Returns the latest time up to {@code timeMs} that the {@link SettingsGate} permits. */
+    static long limitBySettings(long timeMs, TaskTime time, LogQueries queries) {
+        SettingsGate.Limit limit = queries.getSettingsGate().findLimit(time.getStreamTimeMs());
+        return limit == null ? timeMs : Math.min(timeMs, limit.timeMs() - 1);
+    }
+
     /** Returns whether {@code timestampMs}, which is valid by the brokers' clock, must wait. */
     boolean isDisputed(long timestampMs) {
         if (timestampMs > limitMs || limitMs == Long.MAX_VALUE) {
-            limitMs = computeLimitMs(time, queries.getWorkerTimeMs(clock));
+            limitMs = limitBySettings(computeLimitMs(time, queries.getWorkerTimeMs(clock)), time, queries);
         }
         return timestampMs > limitMs;
     }
@@ -65,6 +74,10 @@ final class TimeJumpCheck {
 
     /** Returns a wait that ends once either clock is corrected, or the worker's has advanced far enough. */
     PendingAnswerException createWait(long timestampMs) {
+        SettingsGate.Limit limit = queries.getSettingsGate().findLimit(time.getStreamTimeMs());
+        if (limit != null && timestampMs >= limit.timeMs()) {
+            return createSettingsWait(limit);
+        }
         reading = null;
         return new PendingAnswerException(
                 "a correction of the brokers' clock or the workers': its timestamp "
@@ -72,6 +85,18 @@ final class TimeJumpCheck {
                         + Instant.ofEpochMilli(queries.getWorkerTimeMs(clock)),
                 () -> !isDisputed(timestampMs) || pollInvalid(timestampMs),
                 Stall.Cause.CLOCK_DISAGREEMENT);
+    }
+
+    private PendingAnswerException createSettingsWait(SettingsGate.Limit limit) {
+        queries.scheduleWakeup(SETTINGS_POLL_INTERVAL_MS);
+        return new PendingAnswerException(
+                "task " + limit.task() + " to accept the change of a setting at " + Instant.ofEpochMilli(limit.timeMs())
+                        + ". If it has passed that time, follow the advice of its halt",
+                () -> {
+                    queries.scheduleWakeup(SETTINGS_POLL_INTERVAL_MS);
+                    return !limit.equals(queries.getSettingsGate().findLimit(time.getStreamTimeMs()));
+                },
+                Stall.Cause.UPGRADE_PENDING);
     }
 
     private boolean pollInvalid(long timestampMs) {

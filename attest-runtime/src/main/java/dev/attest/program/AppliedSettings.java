@@ -1,5 +1,6 @@
 package dev.attest.program;
 
+import java.util.List;
 import dev.attest.api.Setting;
 import dev.attest.store.CommitField;
 import dev.attest.store.InputProgress;
@@ -31,6 +32,15 @@ public record AppliedSettings(SortedMap<String, Setting> byName) {
     /** Describes each difference from {@code previous}. */
     public Stream<String> describeChanges(AppliedSettings previous) {
         return streamChangedNames(previous).map(name -> describeChange(name, previous));
+    }
+
+    /** Returns the former and the new start time of each setting that differs from {@code previous}. */
+    public List<Long> listChangedStartTimesMs(AppliedSettings previous) {
+        return streamChangedNames(previous)
+                .flatMap(name -> Stream.of(byName.get(name), previous.byName.get(name)))
+                .filter(Objects::nonNull)
+                .map(Setting::startTimeMs)
+                .toList();
     }
 
     private Stream<String> streamChangedNames(AppliedSettings previous) {

@@ -80,6 +80,10 @@ public interface LogQueries {
     /** Once this succeeds, no query skips the task {@code partition} because it has reported {@code hash}. */
     Request<Boolean> revokePartitioner(int partition, Partitioner hash);
 
+    default SettingsGate getSettingsGate() {
+        return SettingsGate.OPEN;
+    }
+
     default PartitionerCandidates getPartitionerCandidates() {
         return PartitionerCandidates.UNCHECKED;
     }

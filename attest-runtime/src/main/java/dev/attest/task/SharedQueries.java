@@ -1,5 +1,6 @@
 package dev.attest.task;
 
+import dev.attest.program.SettingsGate;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
@@ -86,7 +87,15 @@ public final class SharedQueries {
 
     /** A dry run appends no barrier and no revocation. */
     LogQueries bind(TaskHost host, boolean isDryRun, PartitionerCandidates candidates, Watermarks watermarks) {
+        SettingsGate settingsGate = isDryRun
+                ? SettingsGate.OPEN
+                : new SettingsClient(monitor.getControl(), control, monitor.getChangelog().getPartitionCount(), host);
         return new LogQueries() {
+            @Override
+            public SettingsGate getSettingsGate() {
+                return settingsGate;
+            }
+
             @Override
             public Watermarks getWatermarks() {
                 return watermarks;
