@@ -37,6 +37,12 @@ public interface TaskContext {
      */
     void raiseWriteTimeToBrokerClock();
 
+    /**
+     * Returns whether this task has run at a feature level below 5. A processor that release 0.4.0 has run can then keep its former
+     * rules, so that a replay gives the stored results.
+     */
+    boolean predatesFeatureLevel5();
+
     /** Counts a record that the current call refuses as late, as a closed window of {@link WindowStore} does. */
     void countLateRecord();
 

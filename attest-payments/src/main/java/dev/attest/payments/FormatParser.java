@@ -33,6 +33,14 @@ final class FormatParser {
         if (content == null) {
             CharBuffer text = PaymentParser.decodeText(Arrays.copyOfRange(array, start + PREFIX_LENGTH, end));
             content = text == null ? PaymentParser.NOT_UTF_8 : parser.parseLayer(text);
+            if (text != null && content instanceof ParsedValue.Invalid) {
+                FormatParser unusual = new FormatParser();
+                unusual.formats.add(InputFormat.SCHEMA_REGISTRY);
+                ParsedValue payment = unusual.parseUnusual(text, PaymentParser.NOT_JSON);
+                if (payment != null) {
+                    return payment;
+                }
+            }
         }
         return new ParsedValue.Formatted(parser.formats, content, PaymentParser.NOT_JSON);
     }
@@ -41,10 +49,51 @@ final class FormatParser {
     static ParsedValue parseUnprefixed(CharBuffer text, ParsedValue.Invalid plain) {
         FormatParser parser = new FormatParser();
         ParsedValue content = parser.parseInvalidLayer(text, plain);
+        ParsedValue unusual =
+                content instanceof ParsedValue.Invalid ? new FormatParser().parseUnusual(text, plain) : null;
+        if (unusual != null) {
+            return unusual;
+        }
         return parser.formats.isEmpty() ? plain : new ParsedValue.Formatted(parser.formats, content, plain);
     }
 
-    private ParsedValue parseLayer(CharBuffer text) {
+    /** Follows the failure of the other formats, so it changes no accepted payment. Returns null unless it finds one. */
+    private @Nullable ParsedValue parseUnusual(CharBuffer text, ParsedValue.Invalid plain) {
+        formats.add(InputFormat.UNUSUAL_JSON);
+        return parseLayer(text) instanceof ParsedValue.Payment payment
+                ? new ParsedValue.Formatted(formats, payment, plain)
+                : null;
+    }
+
+    /** Jackson refuses an unpaired surrogate in a name. No known name has a surrogate, so another character can stand for it. */
+    private static CharBuffer replaceSurrogatesInNames(CharBuffer text) {
+        char[] chars = text.toString().toCharArray();
+        int stringStart = -1;
+        int stringEnd = -1;
+        for (int index = 0; index < chars.length; index++) {
+            if (chars[index] == '"') {
+                stringStart = index++;
+                while (index < chars.length && chars[index] != '"') {
+                    index += chars[index] == '\\' ? 2 : 1;
+                }
+                stringEnd = index;
+            } else if (chars[index] == ':') {
+                for (; stringStart < stringEnd; stringStart += chars[stringStart] == '\\' ? 2 : 1) {
+                    if (Character.isSurrogate(chars[stringStart])) {
+                        chars[stringStart] = '?';
+                    } else if (chars[stringStart] == '\\'
+                            && chars[stringStart + 1] == 'u'
+                            && Character.toLowerCase(chars[stringStart + 2]) == 'd') {
+                        chars[stringStart + 2] = 'c';
+                    }
+                }
+            }
+        }
+        return CharBuffer.wrap(chars);
+    }
+
+    private ParsedValue parseLayer(CharBuffer layer) {
+        CharBuffer text = formats.contains(InputFormat.UNUSUAL_JSON) ? replaceSurrogatesInNames(layer) : layer;
         ParsedValue plain = PaymentParser.parsePlainText(text);
         return plain instanceof ParsedValue.Invalid invalid ? parseInvalidLayer(text, invalid) : plain;
     }
@@ -52,7 +101,9 @@ final class FormatParser {
     private ParsedValue parseInvalidLayer(CharBuffer text, ParsedValue.Invalid plain) {
         CharBuffer content;
         try (JsonParser parser = PaymentParser.createParser(text)) {
-            content = formats.contains(InputFormat.JSON_STRING) ? null : unwrapLayer(text, parser);
+            content = formats.contains(InputFormat.JSON_STRING) && !formats.contains(InputFormat.UNUSUAL_JSON)
+                    ? null
+                    : unwrapLayer(text, parser);
         } catch (IOException e) {
             return plain;
         }
@@ -61,7 +112,7 @@ final class FormatParser {
 
     private @Nullable CharBuffer unwrapLayer(CharBuffer text, JsonParser parser) throws IOException {
         JsonToken first = parser.nextToken();
-        boolean isString = first == JsonToken.VALUE_STRING;
+        boolean isString = first == JsonToken.VALUE_STRING && !formats.contains(InputFormat.JSON_STRING);
         CharBuffer content = isString
                 ? CharBuffer.wrap(parser.getText().toCharArray())
                 : first == JsonToken.START_OBJECT && !formats.contains(InputFormat.CONNECT)

@@ -17,7 +17,13 @@ public enum InputFormat {
     PROTOBUF_JSON,
 
     /** The amount is an integer below 2^53 in magnitude that is written with a fraction or an exponent. */
-    INTEGRAL_DOUBLE;
+    INTEGRAL_DOUBLE,
+
+    /**
+     * Valid JSON that release 0.4.0 rejected: an unpaired surrogate in an unknown field's name, an envelope inside a string, or a
+     * long fraction. A task needs this format only if it {@linkplain InputFormats#isStrict is strict}.
+     */
+    UNUSUAL_JSON;
 
     /** Returns the name for {@code --input-format}. */
     public String getLabel() {

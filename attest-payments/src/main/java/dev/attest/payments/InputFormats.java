@@ -19,6 +19,9 @@ public record InputFormats(Map<InputFormat, Instant> startTimes) {
      */
     public static final InputFormats PLAIN = new InputFormats(Map.of());
 
+    /** The {@link ImportLedger} property of a task that continues the backup of a {@linkplain #isStrict strict} one. */
+    public static final String STRICT_PROPERTY = "strict-json";
+
     private static final String SETTING_PREFIX = "input-format.";
     private static final String PLAIN_LABEL = "json";
 
@@ -76,6 +79,19 @@ public record InputFormats(Map<InputFormat, Instant> startTimes) {
     void addSettings(ApplicationBuilder builder) {
         startTimes.forEach(
                 (format, start) -> builder.addSetting(SETTING_PREFIX + format.getLabel(), "accepted", start));
+    }
+
+    /** Returns these formats for a task that accepts {@link InputFormat#UNUSUAL_JSON} from its start. */
+    public InputFormats withUnusualJson() {
+        Map<InputFormat, Instant> times = new EnumMap<>(InputFormat.class);
+        times.putAll(startTimes);
+        times.put(InputFormat.UNUSUAL_JSON, Instant.EPOCH);
+        return new InputFormats(times);
+    }
+
+    /** Returns whether a replay of the task must reject unusual JSON, because a result can have done so. */
+    public static boolean isStrict(boolean predatesLevel5, ImportLedger ledger) {
+        return predatesLevel5 || ledger.properties().containsKey(STRICT_PROPERTY);
     }
 
     /** Returns the first of {@code formats} that is not accepted at {@code streamTimeMs}, or null. */

@@ -42,6 +42,10 @@ final class PaymentParser {
     private static final long MIN_INEXACT_DOUBLE = 1L << 53;
 
     private static final int MAX_DOUBLE_LENGTH = 32;
+
+    /** Applies with {@link InputFormat#UNUSUAL_JSON}. The time to parse a decimal grows with the square of its length. */
+    private static final int MAX_UNUSUAL_DOUBLE_LENGTH = 1_000;
+
     static final int MAX_VALUE_BYTES = 1 << 20;
     private static final int MAX_NESTING_DEPTH = 64;
     private static final int MAX_AMOUNT_LENGTH = 20;
@@ -187,7 +191,11 @@ final class PaymentParser {
         if (isLong(parser)) {
             return parser.getLongValue();
         }
-        if (formats == null || parser.getTextLength() > MAX_DOUBLE_LENGTH) {
+        if (formats == null
+                || parser.getTextLength()
+                        > (formats.contains(InputFormat.UNUSUAL_JSON)
+                                ? MAX_UNUSUAL_DOUBLE_LENGTH
+                                : MAX_DOUBLE_LENGTH)) {
             return null;
         }
         try {

@@ -119,10 +119,10 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
     public void processLookback(InputRecord<byte[], ParsedValue> record) {
         beginRecord(record.getPartition(), record.getTimestampMs());
         byte[] merchant = record.getKey();
-        ParsedValue value = record.getValue() instanceof ParsedValue.Formatted formatted
-                        && formats.findRefused(formatted.formats(), task.getStreamTimeMs()) == null
-                ? formatted.content()
-                : record.getValue();
+        ParsedValue value =
+                record.getValue() instanceof ParsedValue.Formatted formatted && findRefusedFormat(formatted) == null
+                        ? formatted.content()
+                        : record.getValue();
         if (merchant != null
                 && Identifiers.isValid(merchant)
                 && value instanceof ParsedValue.Payment payment
@@ -159,7 +159,7 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
             return applyPayment(view.selectPayment(merchant, payment), offset);
         }
         if (value instanceof ParsedValue.Formatted formatted) {
-            InputFormat refused = formats.findRefused(formatted.formats(), task.getStreamTimeMs());
+            InputFormat refused = findRefusedFormat(formatted);
             return refused == null
                     ? computeResult(merchant, formatted.content(), offset)
                     : writeRejected(
@@ -171,6 +171,16 @@ final class PaymentProcessor implements BatchProcessor<byte[], ParsedValue> {
                 ResultCounters.INVALID_VALUE,
                 value instanceof ParsedValue.Invalid invalid ? invalid.reason() : "value is null",
                 offset);
+    }
+
+    private @Nullable InputFormat findRefusedFormat(ParsedValue.Formatted value) {
+        boolean acceptsUnusualJson = value.formats().contains(InputFormat.UNUSUAL_JSON)
+                && !InputFormats.isStrict(
+                        task.predatesFeatureLevel5(),
+                        ImportLedger.decodeValue(
+                                task.getKeyValueStore(Payments.IMPORTED_TOTALS).get(ImportLedger.getStoreKey())));
+        return (acceptsUnusualJson ? formats.withUnusualJson() : formats)
+                .findRefused(value.formats(), task.getStreamTimeMs());
     }
 
     private ByteSlice writeRejected(CounterSpec cause, String reason, long offset) {

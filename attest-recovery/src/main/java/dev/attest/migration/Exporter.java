@@ -2,6 +2,8 @@ package dev.attest.migration;
 
 import dev.attest.api.CommittedState;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.execution.TaskOrigin;
+import dev.attest.payments.InputFormats;
 import dev.attest.payments.MerchantTotal;
 import dev.attest.payments.Payments;
 import dev.attest.payments.RestoredTotal;
@@ -151,6 +153,7 @@ public final class Exporter {
                 partition,
                 partitionCount,
                 totalCount);
+        boolean isStrict;
         try (ids;
                 totals) {
             snapshot.visitMembers(idStore, (merchant, paymentId, timestampSeconds) -> {
@@ -158,6 +161,7 @@ public final class Exporter {
                 ids.writeIdRow(merchant, paymentId, 1000 * timestampSeconds);
             });
             CommittedState state = program.openCommittedState(snapshot.getReader(), commit);
+            isStrict = InputFormats.isStrict(TaskOrigin.predatesLevel5(progress), Payments.readImportLedger(state));
             MerchantTotal.scanTotals(state)
                     .forEach(row -> writeTotal(totals, row, RestoredTotal.fromState(state, partition, row)));
         }
@@ -177,7 +181,8 @@ public final class Exporter {
                         totals.getRowCount(),
                         totalsChecksum,
                         evidence.getImportOffset(progress),
-                        fingerprint));
+                        fingerprint,
+                        !isStrict));
     }
 
     private static void writeTotal(ExportFile file, MerchantTotal row, RestoredTotal restored) {

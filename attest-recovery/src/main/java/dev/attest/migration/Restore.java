@@ -4,6 +4,7 @@ import dev.attest.api.Partitioner;
 import dev.attest.config.ConfigurationException;
 import dev.attest.execution.HandoverState;
 import dev.attest.payments.ImportBatch;
+import dev.attest.payments.InputFormats;
 import dev.attest.store.InputProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,6 +22,9 @@ final class Restore {
     private final RestoreState state;
     private final Map<String, String> openingProperties;
     private final List<HandoverState> handovers;
+
+    /** Whether the replay after the backup must reject unusual JSON, as the backup's application has. */
+    private final boolean isStrict;
 
     /** Refuses an application in which the backup would not give the exact state. It sends no row. */
     Restore(Backup backup, ApplicationTasks tasks, TopicView input, Partitioner partitioner) throws IOException {
@@ -57,6 +61,9 @@ final class Restore {
                     + " has state, and the backup can be its own, whose payments would count twice."
                     + " Restore into a new application with --await-cutover");
         }
+        isStrict = isHeld
+                && (backup.positions().isEmpty()
+                        || !backup.positions().stream().allMatch(SnapshotPosition::acceptsUnusualJson));
         long[] timesMs = backup.computeStreamTimes(commits.size());
         if (isHeld
                 && !openingProperties.isEmpty()
@@ -109,6 +116,9 @@ final class Restore {
         for (int partition = 0; partition < timesMs.length; partition++) {
             ImportBatch batch = new ImportBatch();
             batch.advanceStreamTime(timesMs[partition]);
+            if (isStrict) {
+                batch.addProperty(InputFormats.STRICT_PROPERTY, RestoreState.TRUE);
+            }
             session.sendBatch(partition, batch);
         }
         session.flushBatches();

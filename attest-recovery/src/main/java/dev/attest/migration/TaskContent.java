@@ -23,7 +23,11 @@ record TaskContent(
         long totalCount,
         String totalsChecksum,
         long importOffset,
-        String inputFingerprint) {
+        String inputFingerprint,
+        boolean acceptsUnusualJson) {
+    /** Is not among the {@link #COLUMNS}, because release 0.4.0 computes the row's checksum without it. */
+    static final String UNUSUAL_JSON_COLUMN = "unusual_json";
+
     static final List<String> COLUMNS = List.of(
             "application_id",
             "partition_count",
@@ -35,6 +39,32 @@ record TaskContent(
             "totals_sha256",
             "import_offset",
             "input_fingerprint");
+
+    /** Describes a task that is {@linkplain dev.attest.payments.InputFormats#isStrict strict}. */
+    TaskContent(
+            String applicationId,
+            int partitionCount,
+            long windowSeconds,
+            String output,
+            long idCount,
+            String idsChecksum,
+            long totalCount,
+            String totalsChecksum,
+            long importOffset,
+            String inputFingerprint) {
+        this(
+                applicationId,
+                partitionCount,
+                windowSeconds,
+                output,
+                idCount,
+                idsChecksum,
+                totalCount,
+                totalsChecksum,
+                importOffset,
+                inputFingerprint,
+                false);
+    }
 
     static TaskContent fromRow(NamedCsvRecord row) {
         Iterator<String> values = COLUMNS.stream().map(row::getField).iterator();
@@ -48,13 +78,24 @@ record TaskContent(
                 Long.parseLong(values.next()),
                 values.next(),
                 Long.parseLong(values.next()),
-                values.next());
+                values.next(),
+                Boolean.parseBoolean(row.findField(UNUSUAL_JSON_COLUMN).orElse("")));
     }
 
     /** Returns the columns for an added partition of the same task. */
     TaskContent forAddedPartition(String fingerprint) {
         return new TaskContent(
-                applicationId, partitionCount, windowSeconds, output, 0, "", 0, "", importOffset, fingerprint);
+                applicationId,
+                partitionCount,
+                windowSeconds,
+                output,
+                0,
+                "",
+                0,
+                "",
+                importOffset,
+                fingerprint,
+                acceptsUnusualJson);
     }
 
     Stream<Object> streamValues() {

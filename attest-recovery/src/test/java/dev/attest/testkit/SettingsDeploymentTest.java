@@ -1,10 +1,7 @@
 package dev.attest.testkit;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.attest.testkit.Deployment.TASK_COUNT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,9 +14,12 @@ import dev.attest.testkit.simulation.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers whose settings differ. */
 class SettingsDeploymentTest {
@@ -105,7 +105,8 @@ class SettingsDeploymentTest {
         Application withSetting = defineApplication("1", LATER);
         deployment.deploy(isAdded ? PLAIN : withSetting, 0);
         processValue("a", NOW);
-        deployment.cluster.append(new ProducerRecord<>("input", 0, LATER.toEpochMilli(), null, "early".getBytes(UTF_8)));
+        deployment.cluster.append(
+                new ProducerRecord<>("input", 0, LATER.toEpochMilli(), null, "early".getBytes(UTF_8)));
         deployment.settle();
 
         deployment.restartWorker(0, isAdded ? withSetting : PLAIN);

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** Copies into a task's commits what its state depends on in the control topic, so that a recovery can restore it. */
 public final class ControlAttributes {
-    private static final String LEVEL_ATTRIBUTE = "feature-level";
+    public static final String LEVEL_ATTRIBUTE = "feature-level";
     private static final String DEFINITIONS_ATTRIBUTE = "definitions";
     private static final String TASK_COUNT_ATTRIBUTE = "task-count";
     private static final int VERSION = 1;

@@ -259,7 +259,9 @@ public final class ControlCodec {
         } else if (record instanceof ControlRecord.SnapshotStore store) {
             writer.writeLong(SNAPSHOT_STORE).writeString(store.uri());
         } else if (record instanceof ControlRecord.TaskSettings accepted) {
-            writer.writeLong(TASK_SETTINGS).writeLong(accepted.partition()).writeBytes(SETTINGS_CODEC.encode(accepted.settings()));
+            writer.writeLong(TASK_SETTINGS)
+                    .writeLong(accepted.partition())
+                    .writeBytes(SETTINGS_CODEC.encode(accepted.settings()));
         } else if (record instanceof ControlRecord.ErasureRequest request) {
             writer.writeLong(ERASURE_REQUEST).writeBytes(ERASURE_REQUEST_CODEC.encode(request));
         } else if (record instanceof ControlRecord.ErasureReport report) {
@@ -440,7 +442,8 @@ public final class ControlCodec {
             case LEVEL_HOLD -> new LevelHold();
             case REPLACED_CHANGELOG -> new ControlRecord.ReplacedChangelog(reader.readUuid());
             case SNAPSHOT_STORE -> new ControlRecord.SnapshotStore(reader.readString());
-            case TASK_SETTINGS -> new ControlRecord.TaskSettings(reader.readCount(), SETTINGS_CODEC.decode(reader.readBytes()));
+            case TASK_SETTINGS ->
+                new ControlRecord.TaskSettings(reader.readCount(), SETTINGS_CODEC.decode(reader.readBytes()));
             case INPUT_START -> INPUT_START_CODEC.decode(reader.readBytes());
             case ERASURE_REQUEST -> ERASURE_REQUEST_CODEC.decode(reader.readBytes());
             case ERASURE_REPORT -> ERASURE_REPORT_CODEC.decode(reader.readBytes());

@@ -1,8 +1,8 @@
 package dev.attest.control;
 
-import dev.attest.program.AppliedSettings;
 import dev.attest.api.Partitioner;
 import dev.attest.log.OffsetRange;
+import dev.attest.program.AppliedSettings;
 import dev.attest.program.Erasure;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;

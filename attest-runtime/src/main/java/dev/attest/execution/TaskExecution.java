@@ -140,7 +140,9 @@ final class TaskExecution implements Execution {
             order = createOrder();
             scope.startStoreTimes();
         }
-        context.queries().getSettingsGate().publishSettings(context.partition(), new AppliedSettings(application.settings()));
+        context.queries()
+                .getSettingsGate()
+                .publishSettings(context.partition(), new AppliedSettings(application.settings()));
         scope.getAccess().enter();
         try {
             if (scope.getInputLayout().isOutdated()) {

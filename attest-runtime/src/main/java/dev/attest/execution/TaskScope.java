@@ -63,6 +63,7 @@ final class TaskScope implements TaskContext {
     private final StoreMigrations migrations;
     private final TypedStores stores;
     private final TaskTime time;
+    private final TaskOrigin origin;
     private final TimeJumpReporter jumpReporter;
     private final LateRecords lateRecords;
     private final OutputPartitionCounts outputPartitionCounts;
@@ -88,6 +89,7 @@ final class TaskScope implements TaskContext {
         taskCount = Destination.describeTopic(context, topics.getChangelog()).getPartitionCount();
         inputLayout = new InputLayout(topics, taskCount, context);
         time = new TaskTime(context.progress(), transaction);
+        origin = new TaskOrigin(context.progress(), context.queries().getFeatureLevel());
         migrations = new StoreMigrations(
                 applicationId,
                 application.lifecycle().migrations(),
@@ -147,6 +149,11 @@ final class TaskScope implements TaskContext {
                                 declared,
                                 time.getStreamTimeMs(),
                                 stageHeaders == null ? null : queries.getWatermarks());
+    }
+
+    @Override
+    public boolean predatesFeatureLevel5() {
+        return origin.predatesLevel5();
     }
 
     @Override
@@ -419,6 +426,7 @@ final class TaskScope implements TaskContext {
             context.state().setExpiryTimeMs(set.name(), expiryTimeMs);
         }
         time.saveAttributes(attributes);
+        origin.saveAttribute(attributes);
         lateRecords.saveAttribute(attributes);
         outputPartitionCounts.saveAttributes(attributes);
         // Keys that get state without the check would be missing from its evidence.

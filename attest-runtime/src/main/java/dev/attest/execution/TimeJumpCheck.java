@@ -1,7 +1,7 @@
 package dev.attest.execution;
 
-import dev.attest.program.SettingsGate;
 import dev.attest.program.LogQueries;
+import dev.attest.program.SettingsGate;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.Request;
 import dev.attest.runtime.Stall;

@@ -1,10 +1,10 @@
 package dev.attest.program;
 
-import java.util.List;
 import dev.attest.api.Setting;
 import dev.attest.store.CommitField;
 import dev.attest.store.InputProgress;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Stream;

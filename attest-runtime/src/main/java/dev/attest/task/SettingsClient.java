@@ -38,7 +38,9 @@ final class SettingsClient implements SettingsGate {
             own = settings;
             comparedVersion = -1;
         }
-        if (isEnabled() && !control.getAcceptedSettings().getSettings(partition).equals(own) && reconciler.pollReady()) {
+        if (isEnabled()
+                && !control.getAcceptedSettings().getSettings(partition).equals(own)
+                && reconciler.pollReady()) {
             reconciler.append(new ControlRecord.TaskSettings(partition, own));
         }
     }

@@ -1,6 +1,5 @@
 package dev.attest.task;
 
-import dev.attest.program.SettingsGate;
 import dev.attest.api.Partitioner;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
@@ -13,6 +12,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.program.LogQueries;
 import dev.attest.program.PartitionerCandidates;
+import dev.attest.program.SettingsGate;
 import dev.attest.program.Watermarks;
 import dev.attest.runtime.Clock;
 import dev.attest.runtime.MajorityClock;
@@ -89,7 +89,8 @@ public final class SharedQueries {
     LogQueries bind(TaskHost host, boolean isDryRun, PartitionerCandidates candidates, Watermarks watermarks) {
         SettingsGate settingsGate = isDryRun
                 ? SettingsGate.OPEN
-                : new SettingsClient(monitor.getControl(), control, monitor.getChangelog().getPartitionCount(), host);
+                : new SettingsClient(
+                        monitor.getControl(), control, monitor.getChangelog().getPartitionCount(), host);
         return new LogQueries() {
             @Override
             public SettingsGate getSettingsGate() {

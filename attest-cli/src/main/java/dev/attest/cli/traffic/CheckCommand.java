@@ -7,6 +7,7 @@ import dev.attest.config.KafkaScope;
 import dev.attest.control.Agreement;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlView;
+import dev.attest.execution.TaskOrigin;
 import dev.attest.harness.check.CheckReport;
 import dev.attest.harness.check.CheckSettings;
 import dev.attest.harness.check.Checker;
@@ -16,7 +17,9 @@ import dev.attest.harness.load.PaymentSource;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.migration.ApplicationTasks;
 import dev.attest.payments.InputFormats;
+import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.BlockingScheduling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,6 +121,9 @@ public final class CheckCommand implements Callable<Integer> {
             if (job.inputFormats != null) {
                 formats = InputFormats.parseList(job.inputFormats);
             }
+            if (!names.contains(topics.getChangelog()) || !isStrict(topics.applicationId())) {
+                formats = formats.withUnusualJson();
+            }
             settings.setFormatStartTimes(formats.startTimes().entrySet().stream()
                     .collect(Collectors.toMap(entry -> entry.getKey().getLabel(), Map.Entry::getValue)));
         }
@@ -133,6 +139,14 @@ public final class CheckCommand implements Callable<Integer> {
             }
             System.out.println(report);
             return report.isValid() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+        }
+    }
+
+    /** Judges by the first task. A task that continues the backup of a strict application is not recognised. */
+    private boolean isStrict(String applicationId) {
+        try (ChangelogSource changelog = new ChangelogSource(
+                KafkaLog.connect(connection.createConfig(), applicationId), applicationId, BlockingScheduling::new)) {
+            return TaskOrigin.predatesLevel5(ApplicationTasks.readLastProgress(changelog, 0));
         }
     }
 

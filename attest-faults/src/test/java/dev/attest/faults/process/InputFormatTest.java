@@ -59,6 +59,8 @@ class InputFormatTest {
             protobuf-json | {"payment_id":"p","amount_minor":"100","currency":"EUR"}
             protobuf-json | {"paymentId":"p","amountMinor":"100","currency":"EUR"}
             integral-double | {"payment_id":"p","amount_minor":1.0E2,"currency":"EUR"}
+            connect,json-string | "{\\"schema\\":null,\\"payload\\":{\\"payment_id\\":\\"p\\",\\"amount_minor\\":100,\\"currency\\":\\"EUR\\"}}"
+            integral-double | {"payment_id":"p","amount_minor":100.000000000000000000000000000000,"currency":"EUR"}
             connect,json-string | {"payload":"{\\"payment_id\\":\\"p\\",\\"amount_minor\\":100,\\"currency\\":\\"EUR\\"}","schema":null}
             """)
     void formatIsAcceptedOnlyIfItIsNamed(String formats, String value) {
@@ -131,6 +133,7 @@ class InputFormatTest {
                 }
             }
             TestDriver driver = createDriver(new InputFormats(startTimes));
+            startTimesByLabel.put(InputFormat.UNUSUAL_JSON.getLabel(), Instant.EPOCH);
             PaymentModel model = new PaymentModel(
                             WINDOW, new PartitioningModel("any", 0, 1), (merchant, id) -> false, merchant -> null)
                     .setFormatStartTimes(startTimesByLabel);
@@ -182,11 +185,19 @@ class InputFormatTest {
                                 "\"-7\"",
                                 "\"-0\"",
                                 "3.00",
+                                "3." + "0".repeat(40),
                                 "3.5",
                                 "2e3",
                                 "9007199254740991.0",
                                 "null"),
-                        drawText(random, "", "", "", "\"paymentId\":\"x\",", "\"payload\":{},\"schema\":1,"));
+                        drawText(
+                                random,
+                                "",
+                                "",
+                                "",
+                                "\"paymentId\":\"x\",",
+                                "\"a\\ud83c\" :\"\\\":\",",
+                                "\"payload\":{},\"schema\":1,"));
         for (int layerCount = random.nextInt(3); layerCount > 0; layerCount--) {
             String quoted = '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
             value = drawText(

@@ -12,10 +12,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A valid input record. */
@@ -24,6 +27,15 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
 
     private static final int MAX_ID_BYTES = 256;
     private static final int MAX_VALUE_BYTES = 1 << 20;
+    private static final String UNUSUAL_JSON = "unusual-json";
+
+    /** Group 2 matches after a name. */
+    private static final Pattern STRING_PATTERN =
+            Pattern.compile("(\"(?:[^\"\\\\]++|\\\\.)*+\")(\\s*+:)?", Pattern.DOTALL);
+
+    /** Group 1 matches an escaped backslash, which begins no escape. */
+    private static final Pattern SURROGATE_PATTERN = Pattern.compile("(\\\\\\\\)|\\\\u[dD]\\p{XDigit}{3}|\\p{Cs}");
+
     private static final Set<String> AMOUNT_NAMES = Set.of("amount_minor", "amountMinor");
     private static final JsonFactory JSON = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -52,6 +64,24 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
             String text = decodeStrictly(hasPrefix ? Arrays.copyOfRange(value, PREFIX_LENGTH, value.length) : value);
             text = text.startsWith("\uFEFF") ? text.substring(1) : text;
             String merchantId = decodeStrictly(key);
+            if (!formats.contains(UNUSUAL_JSON)) {
+                return parseLayers(merchantId, text, formats);
+            }
+            text = removeSurrogateNames(text);
+            String unquoted = formats.contains("json-string") ? removeSurrogateNames(unwrapString(text)) : text;
+            Set<String> remaining = new HashSet<>(formats);
+            if (!unquoted.equals(text)) {
+                remaining.remove("json-string");
+            }
+            return parseLayers(merchantId, unquoted, remaining);
+        } catch (IOException e) {
+            return null;
+        }
+    }
+
+    private static @Nullable Payment parseLayers(String merchantId, String value, Set<String> formats) {
+        try {
+            String text = value;
             Payment plain = parseText(merchantId, text, Set.of());
             if (plain != null || formats.isEmpty()) {
                 return plain;
@@ -60,6 +90,7 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
             text = formats.contains("connect") ? unwrapEnvelope(text) : text;
             boolean hasBinaryAmount = !text.equals(envelope) && declaresBinaryAmount(envelope);
             text = formats.contains("json-string") ? unwrapString(text) : text;
+            text = formats.contains(UNUSUAL_JSON) ? removeSurrogateNames(text) : text;
             if (hasBinaryAmount && hasQuotedAmount(text)) {
                 return parseText(merchantId, text, Set.of());
             }
@@ -91,6 +122,20 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
             names.sort(null);
             return parser.nextToken() == null && names.equals(List.of("payload", "schema")) ? payload : text;
         }
+    }
+
+    /** Gives each field whose name has a surrogate another unknown name. */
+    private static String removeSurrogateNames(String text) {
+        return STRING_PATTERN
+                .matcher(text)
+                .replaceAll(string -> Matcher.quoteReplacement(
+                        string.group(2) == null
+                                ? string.group()
+                                : SURROGATE_PATTERN
+                                        .matcher(string.group())
+                                        .replaceAll(match -> match.group(1) == null
+                                                ? "x"
+                                                : Matcher.quoteReplacement(match.group()))));
     }
 
     private static boolean declaresBinaryAmount(String envelope) throws IOException {
@@ -144,7 +189,7 @@ record Payment(String merchantId, String paymentId, long amountMinor, String cur
                         : null;
             case VALUE_NUMBER_FLOAT ->
                 formats.contains("integral-double")
-                                && parser.getTextLength() <= 32
+                                && parser.getTextLength() <= (formats.contains(UNUSUAL_JSON) ? 1_000 : 32)
                                 && Math.abs(parser.getDoubleValue()) < 0x1p53
                         ? new BigDecimal(parser.getText()).longValueExact()
                         : null;
