@@ -4,6 +4,7 @@ import dev.attest.execution.ReplayDigest;
 import dev.attest.log.BatchHeader;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
+import dev.attest.snapshot.RecordTail;
 import dev.attest.store.InputProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,12 @@ final class MirroredResults {
     /** A mirror gets new producer IDs. Fewer records in the order of the results can be another producer's retries. */
     private static final int NEW_MIRROR_RUN_LENGTH = 32;
 
+    /** Transaction markers and a few aborted records leave no larger gap between the input offsets of two results. */
+    private static final int MAX_USUAL_GAP = 16;
+
+    /** A larger gap suggests another application even if the earlier results show none. */
+    private static final int MAX_ABORTED_GAP = 10_000;
+
     private final DamagedLog log;
     private final ResultFormat format;
     private final TopicPartition output;
@@ -40,6 +47,8 @@ final class MirroredResults {
     private OffsetRange importedRange;
     private long importedCount;
     private boolean hasUnorderedResult;
+    private boolean hasUnpairedResult;
+    private long maxGap;
 
     /**
      * Blocks.
@@ -76,6 +85,10 @@ final class MirroredResults {
                 pairRecords(input, range, writers.listMirrorIds(input, range.start()));
             }
         });
+        if (mayHaveForeignResults(outputRange.start())) {
+            omitImports();
+            return;
+        }
         if (hasUnorderedResult) {
             addLoss(
                     Loss.Kind.REPEATED_RESULTS,
@@ -90,6 +103,42 @@ final class MirroredResults {
                             + " lack the timestamps of their input, which is partly missing. Stream time advances to"
                             + " their own timestamps, so IDs can expire early");
         }
+    }
+
+    /** Returns whether results without a record can be those of another application, since their offsets continue none of the task's. */
+    private boolean mayHaveForeignResults(long outputOffset) {
+        return hasUnpairedResult
+                && (maxGap > MAX_ABORTED_GAP
+                        || ((hasUnorderedResult || maxGap > MAX_USUAL_GAP) && hasUnorderedTail(outputOffset)));
+    }
+
+    private boolean hasUnorderedTail(long outputOffset) {
+        SummaryReader.Tail tail = new SummaryReader(log, output, record -> TaskResults.parseResult(format, record))
+                .openTail(outputOffset);
+        Map<Integer, Long> laterOffsets = new HashMap<>();
+        for (int index = 0; index < RecordTail.MAX_RECORD_COUNT && tail.findRecord(index) != null; index++) {
+            RecordSummary result = tail.getRecord(index);
+            Long laterOffset = laterOffsets.put(result.inputPartition(), result.inputOffset());
+            if (laterOffset != null && laterOffset <= result.inputOffset()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Makes the state follow from the mirror's input alone. */
+    private void omitImports() {
+        importedRange = new OffsetRange(importedRange.end(), importedRange.end());
+        importedCount = 0;
+        skippedRanges.clear();
+        losses.clear();
+        addLoss(
+                Loss.Kind.REPEATED_RESULTS,
+                output + " has results without a record whose input offsets can be another application's. No result"
+                        + " after the replay reaches the state, so the later records get results even if they have one");
+        addLoss(
+                Loss.Kind.INCOMPLETE_STATE,
+                "if some of those results are this application's, the state lacks their payments until they are sent again");
     }
 
     /** Returns whether the snapshot's last result has another timestamp than its record, as in an output with {@code LogAppendTime}. */
@@ -198,8 +247,10 @@ final class MirroredResults {
                 RecordSummary result = TaskResults.parseResult(format, results.copyRecord());
                 if (result != null) {
                     importedCount++;
-                    hasUnorderedResult |= result.inputOffset()
-                            < getMinOffset(new TopicPartition(inputTopic, result.inputPartition()));
+                    long gap = result.inputOffset()
+                            - getMinOffset(new TopicPartition(inputTopic, result.inputPartition()));
+                    hasUnorderedResult |= gap < 0;
+                    maxGap = Math.max(maxGap, gap);
                     minOffsetsByPartition.put(result.inputPartition(), result.inputOffset() + 1);
                     partitions.add(result.inputPartition());
                 }
@@ -231,8 +282,10 @@ final class MirroredResults {
             for (; next != null && results.hasRecords(); next = readNextResult(outputs, input)) {
                 results.addResult(next);
             }
+            hasUnpairedResult |= next != null;
         }
         List<OffsetRange> ranges = results.pairRecords(mirrorIds, /* isOrdered= */ !hasUnorderedResult);
+        hasUnpairedResult |= results.hasUnpairedResult();
         if (!ranges.isEmpty()) {
             skippedRanges.put(input, ranges);
         }

@@ -73,6 +73,11 @@ final class UnreplayedResults {
                 (earlier, next) -> new OffsetRange(earlier.start(), next.end()));
     }
 
+    /** Follows {@link #pairRecords}. */
+    boolean hasUnpairedResult() {
+        return resultsByKey.values().stream().flatMap(List::stream).anyMatch(result -> !result.isPaired);
+    }
+
     boolean hasRecords() {
         return !records.isEmpty();
     }

@@ -102,6 +102,49 @@ class MirroredContentTest extends RegionTestBase {
         run.stopSource();
     }
 
+    /** Writes a result of another payments application to the source's output. */
+    private void appendForeignResult(long inputOffset) {
+        String result = "{\"status\":\"accepted\",\"payment_id\":\"p0\",\"currency\":\"EUR\",\"total_minor\":500,"
+                + "\"payment_count\":1,\"partition\":0,\"offset\":" + inputOffset + "}";
+        var transaction = run.source.getCluster().beginTransaction();
+        transaction.append(new ProducerRecord<>(
+                Region.OUTPUT, 0, run.scheduler.getEpochMs(), "acme".getBytes(UTF_8), result.getBytes(UTF_8)));
+        transaction.commit();
+        run.runFor(1_000);
+    }
+
+    private void shareOutput() {
+        startRegions(1);
+        appendForeignResult(500);
+        run.sendPayments(run.source, 50);
+        run.runFor(5_000);
+        takeSnapshot();
+        processWithoutSnapshot(20);
+        run.runFor(5_000);
+        appendForeignResult(501);
+    }
+
+    @Test
+    void resultOfAnotherApplicationDoesNotReachTheState() {
+        shareOutput();
+        run.mirrorAll();
+        run.source.stopWorkers();
+        Plan plan = catchThrowableOfType(AcceptanceRequiredException.class, this::restoreTasks)
+                .getPlan();
+
+        restoreTasks(plan.computeHash());
+        assertThat(sendPayment(run.target)).contains("accepted", "\"total_minor\":2,");
+    }
+
+    @Test
+    @KnownBug("the plan was not applied")
+    void restoreInPlaceBesideAnotherApplicationIsExact() {
+        shareOutput();
+        loseChangelog(run.source, /* losesControl= */ false);
+        assertThat(run.source.runRestore(/* isSourceStopped= */ false, Set.of(), NO_CRASH))
+                .isTrue();
+    }
+
     private void importOpening(Region region, Total opening) {
         ImportBatch batch = new ImportBatch();
         batch.addTotal("acme".getBytes(UTF_8), "EUR".getBytes(UTF_8), opening);
