@@ -19,6 +19,7 @@ import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.HaltPrediction;
 import dev.attest.log.Topics;
 import dev.attest.runtime.Clock;
@@ -86,6 +87,38 @@ class MissingEvidenceTest {
                         task -> record -> task.getOutput(OUTPUT).emit("key", Long.toString(task.getStreamTimeMs()))));
 
         assertThat(readResults()).last().as("stream time").isEqualTo(Long.toString(lastTimestampMs));
+    }
+
+    /** The brokers and the producer are 4 hours fast, and the worker is right. */
+    @Test
+    @KnownBug("results beyond the worker's clock")
+    void timestampsOfFastBrokersWaitFromTheFirstRecordOn() {
+        cluster.setBrokerClocks(broker -> scheduler.getEpochMs() + 240 * MINUTE_MS);
+        appendRecord(INPUT, 0, "key", 200 * MINUTE_MS);
+        appendRecord(INPUT, 0, "key", 240 * MINUTE_MS);
+        restartWorker(defineForwarding());
+
+        assertThat(readResults()).as("results beyond the worker's clock").hasSizeLessThan(2);
+    }
+
+    @Test
+    @KnownBug("timely records that are late")
+    void timestampThatIsUnderAnHourAheadClosesNoWindow() {
+        var windows = WindowSpec.tumbling(
+                "counts", Serdes.String(), Serdes.Long(), Duration.ofMinutes(1), Duration.ofMinutes(1));
+        appendRecord(INPUT, 0, "key", 50 * MINUTE_MS);
+        appendRecord(INPUT, 0, "key", 0);
+        restartWorker(createBuilder()
+                .addInput(
+                        INPUT,
+                        task -> record -> task.getWindowStore(windows)
+                                .update("key", record.getTimestampMs(), () -> 0L, count -> count + 1))
+                .addWindows(
+                        windows,
+                        task -> (key, window, count) -> {},
+                        task -> late -> task.getOutput(OUTPUT).emit(late.key(), "late")));
+
+        assertThat(readResults()).as("timely records that are late").isEmpty();
     }
 
     @Test

@@ -5,8 +5,11 @@ import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.Lookback;
 import dev.attest.execution.ReplayExpectation;
+import dev.attest.execution.TaskOrigin;
 import dev.attest.log.InputNames;
 import dev.attest.log.Topics;
+import dev.attest.payments.ImportLedger;
+import dev.attest.payments.InputFormats;
 import dev.attest.payments.Payments;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.recovery.TaskSnapshot;
@@ -32,6 +35,7 @@ final class ExportSource {
 
     private final ApplicationMetadata metadata;
     private final Cluster cluster;
+    private final String applicationId;
     private final int taskCount;
     private final Map<String, Optional<TopicView>> currentTopics = new ConcurrentHashMap<>();
     private final String importTopic;
@@ -41,6 +45,7 @@ final class ExportSource {
     /** Create it before any commit is read, so that no evidence is newer than the export. */
     ExportSource(ChangelogSource changelog, Cluster cluster, String applicationId) {
         this.cluster = cluster;
+        this.applicationId = applicationId;
         Topics topics = Topics.createInternal(applicationId);
         importTopic = Payments.IMPORTS.resolveName(applicationId);
         metadata = ApplicationMetadata.readControlTopic(cluster, changelog.getLog(), applicationId);
@@ -75,6 +80,17 @@ final class ExportSource {
 
     String describeOutput() {
         return metadata.describeOutput();
+    }
+
+    ExportNotes createNotes(InputProgress progress, ImportLedger ledger) {
+        UUID importTopicId = progress.topicIds().getOrDefault(importTopic, pinnedIds.get(importTopic));
+        return new ExportNotes(
+                !InputFormats.isStrict(TaskOrigin.predatesLevel5(progress), ledger),
+                importTopicId == null ? "" : TopicView.formatId(importTopicId),
+                RetiredInput.findInProperties(ledger.properties())
+                        .map(retired -> retired.withReportedOffsets(ImportHistory.readHistory(cluster, applicationId))
+                                .encodeText())
+                        .orElse(""));
     }
 
     long getImportOffset(InputProgress progress) {

@@ -76,6 +76,7 @@ final class ExportedInput {
         // These offsets precede the check, so that the monitor sees every record that the check does not.
         Optional<RetiredInput> retired =
                 oldInput.filter(topic -> !review.isWaived(Risk.SKIPPED_RESULTS)).map(RetiredInput::fromStableOffsets);
+        retired.ifPresent(next -> review.checkRisk(Risk.SKIPPED_RESULTS, () -> describeEndedCheck(next)));
         if (oldInput.isPresent()) {
             review.checkRisk(
                     Risk.SKIPPED_RESULTS,
@@ -109,6 +110,16 @@ final class ExportedInput {
         return retired;
     }
 
+    /** The workers check one former input, so {@code next} replaces that of an earlier move. */
+    private Optional<String> describeEndedCheck(RetiredInput next) {
+        return RetiredInput.findInProperties(restore.getProperties())
+                .filter(earlier -> !earlier.topicId().equals(next.topicId()))
+                .flatMap(earlier -> earlier.findTopic(input.cluster()))
+                .map(topic -> "Topic " + topic.name()
+                        + " of an earlier move will no longer be checked, so its new payments would go"
+                        + " unnoticed. Delete it once its producers are gone");
+    }
+
     /** Describes records of the exported input after the backup, if that topic is on this cluster. */
     Optional<String> describeUnreadRecords() {
         return findExportedTopic().flatMap(topic -> {
@@ -123,9 +134,10 @@ final class ExportedInput {
                     .filter(partition -> logEnds[partition] > nextOffsets[partition])
                     .flatMap(partition -> {
                         OffsetRange stable = topic.fetchRange(partition);
-                        // A task need not pass the transaction marker after its last payment.
-                        long offset =
-                                Math.max(nextOffsets[partition], Math.min(nextOffsets[partition] + 1, stable.start()));
+                        long offset = stable.start() == nextOffsets[partition] + 1
+                                        && mayBeMarker(topic.getPartition(partition), nextOffsets[partition])
+                                ? stable.start()
+                                : nextOffsets[partition];
                         return RetiredInput.describeRecords(topic, partition, offset, stable)
                                 .or(() -> stable.end() < logEnds[partition]
                                         ? Optional.of("an open transaction")
@@ -137,6 +149,23 @@ final class ExportedInput {
                     })
                     .reduce((first, second) -> first + ". " + second);
         });
+    }
+
+    /** A task need not pass the marker after its last payment. A deleted record was none if it has changed the task's state. */
+    private boolean mayBeMarker(TopicPartition source, long offset) {
+        return offset > 0
+                && listPossibleSources().stream().noneMatch(id -> {
+                    List<InputProgress> commits = applications.getProgress(id);
+                    if (commits.isEmpty()) {
+                        return false;
+                    }
+                    int task = source.partition() % commits.size();
+                    try (ChangelogSource changelog = input.cluster().openChangelog(id)) {
+                        return describeLaterCommit(
+                                        id, changelog, task, InputNames.formatName(source, task), commits.get(task))
+                                .isPresent();
+                    }
+                });
     }
 
     /** Without the exported input, only a changelog shows processed payments after the backup, and nothing shows unread ones. */
@@ -316,7 +345,8 @@ final class ExportedInput {
                 .or(() -> new RepeatedImportCheck(
                                 tasks,
                                 applications,
-                                restore.listImportOffsets(sourceTasks.get(0).partitionCount()))
+                                restore.listImportOffsets(sourceTasks.get(0).partitionCount()),
+                                restore.listImportTopicIds())
                         .describeMissingImports(
                                 List.of(new ImportLineage.Importer(exportedId, true)), exportedId::equals));
     }

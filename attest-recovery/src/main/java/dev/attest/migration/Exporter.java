@@ -2,8 +2,6 @@ package dev.attest.migration;
 
 import dev.attest.api.CommittedState;
 import dev.attest.execution.ApplicationProgram;
-import dev.attest.execution.TaskOrigin;
-import dev.attest.payments.InputFormats;
 import dev.attest.payments.MerchantTotal;
 import dev.attest.payments.Payments;
 import dev.attest.payments.RestoredTotal;
@@ -153,7 +151,7 @@ public final class Exporter {
                 partition,
                 partitionCount,
                 totalCount);
-        boolean isStrict;
+        ExportNotes notes;
         try (ids;
                 totals) {
             snapshot.visitMembers(idStore, (merchant, paymentId, timestampSeconds) -> {
@@ -161,7 +159,7 @@ public final class Exporter {
                 ids.writeIdRow(merchant, paymentId, 1000 * timestampSeconds);
             });
             CommittedState state = program.openCommittedState(snapshot.getReader(), commit);
-            isStrict = InputFormats.isStrict(TaskOrigin.predatesLevel5(progress), Payments.readImportLedger(state));
+            notes = evidence.createNotes(progress, Payments.readImportLedger(state));
             MerchantTotal.scanTotals(state)
                     .forEach(row -> writeTotal(totals, row, RestoredTotal.fromState(state, partition, row)));
         }
@@ -182,7 +180,7 @@ public final class Exporter {
                         totalsChecksum,
                         evidence.getImportOffset(progress),
                         fingerprint,
-                        !isStrict));
+                        notes));
     }
 
     private static void writeTotal(ExportFile file, MerchantTotal row, RestoredTotal restored) {

@@ -153,7 +153,8 @@ final class Predecessors {
                 : new RepeatedImportCheck(
                                 tasks,
                                 applications,
-                                restore.listImportOffsets(tasks.getSession().getPartitionCount()))
+                                restore.listImportOffsets(tasks.getSession().getPartitionCount()),
+                                restore.listImportTopicIds())
                         .describeMissingImports(importers, this::isExported);
     }
 

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Finds the imports of the {@link Predecessors} that the new application lacks.
  *
  * @param backupOffsets by task, the position of the exported application in its import topic
+ * @param backupTopicIds the IDs of that topic, as far as the backup states them
  */
-record RepeatedImportCheck(ApplicationTasks tasks, Applications applications, List<Long> backupOffsets) {
+record RepeatedImportCheck(
+        ApplicationTasks tasks, Applications applications, List<Long> backupOffsets, List<String> backupTopicIds) {
     Optional<String> describeMissingImports(List<ImportLineage.Importer> importers, Predicate<String> isExportedId) {
         List<ImportRun.File> actual =
                 applications.getHistory(tasks.getApplicationId()).listImportedFiles();
@@ -35,6 +37,7 @@ record RepeatedImportCheck(ApplicationTasks tasks, Applications applications, Li
                             applications,
                             id,
                             isExported ? backupOffsets : Collections.nCopies(backupOffsets.size(), 0L),
+                            isExported ? backupTopicIds : List.of(),
                             !isExported);
             String unknownRows = audit == null ? "its topics were deleted or recreated" : audit.describeUnknownRows();
             if (audit != null && importer.isOrderKnown()) {
@@ -68,14 +71,21 @@ record RepeatedImportCheck(ApplicationTasks tasks, Applications applications, Li
 
     /** Returns null if nothing shows how far the import topic of {@code id} was written. */
     static @Nullable ImportAudit auditApplication(
-            Cluster cluster, Applications applications, String id, List<Long> startOffsets, boolean acceptsBackup) {
+            Cluster cluster,
+            Applications applications,
+            String id,
+            List<Long> startOffsets,
+            List<String> startTopicIds,
+            boolean acceptsBackup) {
         int taskCount = startOffsets.size();
         String name = Payments.IMPORTS.resolveName(id);
         TopicView topic = cluster.findTopic(name).orElse(null);
         List<ImportRun> runs = applications.getHistory(id).listRuns();
         Map<TopicPartition, Long> published = cluster.fetchGroupOffsets(id);
         if (Stream.concat(
-                                        runs.stream().map(ImportRun::topicId),
+                                        Stream.concat(
+                                                startTopicIds.stream(),
+                                                runs.stream().map(ImportRun::topicId)),
                                         Stream.ofNullable(topic)
                                                 .map(view -> view.id().toString()))
                                 .distinct()

@@ -88,6 +88,7 @@ record ResetNotes(Cluster cluster, Applications applications, String application
                 applications,
                 applicationId,
                 Collections.nCopies(own.getTaskCount(applicationId), 0L),
+                List.of(),
                 /* acceptsBackup= */ true);
         return audit == null || audit.describeUnknownRows() != null;
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -25,6 +26,9 @@ final class Restore {
 
     /** Whether the replay after the backup must reject unusual JSON, as the backup's application has. */
     private final boolean isStrict;
+
+    /** The former input that the backup's application has checked, unless this one has started or checks its own. */
+    private final Optional<RetiredInput> retiredInput;
 
     /** Refuses an application in which the backup would not give the exact state. It sends no row. */
     Restore(Backup backup, ApplicationTasks tasks, TopicView input, Partitioner partitioner) throws IOException {
@@ -61,9 +65,18 @@ final class Restore {
                     + " has state, and the backup can be its own, whose payments would count twice."
                     + " Restore into a new application with --await-cutover");
         }
+        boolean inheritsCheck =
+                isHeld && RetiredInput.findInProperties(state.getProperties()).isEmpty();
+        retiredInput = backup.positions().stream()
+                .map(position -> position.getNotes().retiredInput())
+                .filter(text -> inheritsCheck && !text.isEmpty())
+                .findFirst()
+                .map(RetiredInput::decodeText)
+                .filter(retired -> !retired.topicId().equals(input.id().toString()));
         isStrict = isHeld
                 && (backup.positions().isEmpty()
-                        || !backup.positions().stream().allMatch(SnapshotPosition::acceptsUnusualJson));
+                        || !backup.positions().stream()
+                                .allMatch(position -> position.getNotes().acceptsUnusualJson()));
         long[] timesMs = backup.computeStreamTimes(commits.size());
         if (isHeld
                 && !openingProperties.isEmpty()
@@ -112,6 +125,7 @@ final class Restore {
                     .ifPresent(timeMs -> properties.put(RestoreState.STREAM_TIME_PREFIX + timeMs, RestoreState.TRUE));
         }
         session.sendProperties(properties);
+        retiredInput.ifPresent(retired -> session.sendRequest(0, retired.createRequest()));
         long[] timesMs = backup.computeStreamTimes(session.getPartitionCount());
         for (int partition = 0; partition < timesMs.length; partition++) {
             ImportBatch batch = new ImportBatch();

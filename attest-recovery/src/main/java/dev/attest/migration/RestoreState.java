@@ -34,6 +34,7 @@ final class RestoreState {
     static final String STREAM_TIME_PREFIX = "stream-time/";
 
     private static final String TASK_PREFIX = "task/";
+    private static final String IMPORT_TOPIC_PREFIX = "import-topic/";
     private static final String SOURCE_PREFIX = "source/";
 
     private static final String PARTITIONER_PREFIX = "partitioner/";
@@ -92,6 +93,11 @@ final class RestoreState {
                         + position.topicId() + "," + content.idsChecksum() + "," + content.totalsChecksum() + ","
                         + content.importOffset() + "," + content.inputFingerprint() + "," + content.windowSeconds()
                         + "," + origin);
+        if (!content.notes().importTopicId().isEmpty()) {
+            addProperty(
+                    IMPORT_TOPIC_PREFIX + content.notes().importTopicId(),
+                    content.notes().importTopicId());
+        }
         if (!content.output().isEmpty()) {
             addSource(position.topicId(), content.output(), content.applicationId());
         }
@@ -124,6 +130,11 @@ final class RestoreState {
         return IntStream.range(0, taskCount)
                 .mapToObj(partition -> offsets.getOrDefault(partition, 0L))
                 .toList();
+    }
+
+    /** Returns the IDs of the topics of {@link #listImportOffsets}. A backup of release 0.4.0 states none. */
+    List<String> listImportTopicIds() {
+        return streamValues(IMPORT_TOPIC_PREFIX).toList();
     }
 
     private static String formatSourceName(String inputTopicId, String output) {

@@ -46,12 +46,32 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
                 .map(partCount -> IntStream.range(0, Integer.parseInt(partCount))
                         .mapToObj(index -> properties.get(PROPERTY + "/" + index))
                         .collect(Collectors.joining()))
-                .map(text -> CODEC.decode(Base64.getUrlDecoder().decode(text)));
+                .map(RetiredInput::decodeText);
+    }
+
+    static RetiredInput decodeText(String text) {
+        return CODEC.decode(Base64.getUrlDecoder().decode(text));
+    }
+
+    String encodeText() {
+        return Base64.getUrlEncoder().encodeToString(CODEC.encode(this));
+    }
+
+    /** Returns the topic, unless it was deleted. */
+    Optional<TopicView> findTopic(Cluster cluster) {
+        return cluster.findTopic(topic).filter(found -> found.id().toString().equals(topicId));
+    }
+
+    /** Returns this value with the offsets up to which {@code history} has reported payments. */
+    RetiredInput withReportedOffsets(ImportHistory history) {
+        return history.findRetiredInput()
+                .filter(recorded -> recorded.topicId.equals(topicId))
+                .orElse(this);
     }
 
     /** Returns the request that commits this value in a task's state, where it outlasts the control topic. */
     ImportBatch createRequest() {
-        String text = Base64.getUrlEncoder().encodeToString(CODEC.encode(this));
+        String text = encodeText();
         ImportBatch batch = new ImportBatch();
         int partCount = 0;
         for (int start = 0; start < text.length(); start += Payments.MAX_ID_BYTES) {
@@ -84,9 +104,7 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
      * value for the next check, or nothing once the topic is deleted. A loss of the control topic can repeat a report.
      */
     public Optional<RetiredInput> haltAffectedTasks(Cluster cluster, String applicationId) {
-        TopicView view = cluster.findTopic(topic)
-                .filter(found -> found.id().toString().equals(topicId))
-                .orElse(null);
+        TopicView view = findTopic(cluster).orElse(null);
         if (view == null) {
             return Optional.empty();
         }
@@ -97,10 +115,7 @@ public record RetiredInput(String topic, String topicId, List<Long> endOffsets) 
         try (Log log = cluster.openLog(applicationId)) {
             // Another worker can have reported the payments.
             ImportHistory history = ImportHistory.readHistory(cluster, applicationId);
-            List<Long> reported = history.findRetiredInput()
-                    .filter(recorded -> recorded.topicId.equals(topicId))
-                    .orElse(this)
-                    .endOffsets;
+            List<Long> reported = withReportedOffsets(history).endOffsets;
             ApplicationMetadata metadata = ApplicationMetadata.readControlTopic(cluster, log, applicationId);
             int taskCount = metadata.getTaskCount(applicationId);
             // A partitioner that takes a hash modulo the partition count preserves the remainder modulo this number.

@@ -93,17 +93,17 @@ record SnapshotPosition(
                 CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(file)) {
             List<String> header = new ArrayList<>(List.of(PARTITION, NEXT_OFFSET, STREAM_TIME_MS, TOPIC_ID));
             header.addAll(TaskContent.COLUMNS);
-            header.addAll(List.of(TaskContent.UNUSUAL_JSON_COLUMN, Field.EXPORT_VERSION.toString(), ROW_CHECKSUM));
+            header.addAll(ExportNotes.COLUMNS);
+            header.addAll(List.of(Field.EXPORT_VERSION.toString(), ROW_CHECKSUM));
             writer.writeRecord(header);
             // A truncated file then lacks the row of a task, and not only one that counts as offset 0.
             positions.stream()
                     .sorted(Comparator.comparing(row -> !row.isAddedPartition()))
                     .forEach(row -> writer.writeRecord(Stream.concat(
                                     row.streamValues(),
-                                    Stream.of(
-                                            Boolean.toString(row.acceptsUnusualJson()),
-                                            RowDecoder.EXPORT_VERSION,
-                                            row.computeChecksum()))
+                                    Stream.concat(
+                                            row.getNotes().streamValues(),
+                                            Stream.of(RowDecoder.EXPORT_VERSION, row.computeChecksum())))
                             .toList()));
         }
     }
@@ -113,8 +113,8 @@ record SnapshotPosition(
         return content != null && partition >= content.partitionCount();
     }
 
-    boolean acceptsUnusualJson() {
-        return content != null && content.acceptsUnusualJson();
+    ExportNotes getNotes() {
+        return content == null ? ExportNotes.NONE : content.notes();
     }
 
     /** Covers the checksums of the task's files, so it identifies the task's snapshot. */

@@ -24,10 +24,7 @@ record TaskContent(
         String totalsChecksum,
         long importOffset,
         String inputFingerprint,
-        boolean acceptsUnusualJson) {
-    /** Is not among the {@link #COLUMNS}, because release 0.4.0 computes the row's checksum without it. */
-    static final String UNUSUAL_JSON_COLUMN = "unusual_json";
-
+        ExportNotes notes) {
     static final List<String> COLUMNS = List.of(
             "application_id",
             "partition_count",
@@ -40,7 +37,6 @@ record TaskContent(
             "import_offset",
             "input_fingerprint");
 
-    /** Describes a task that is {@linkplain dev.attest.payments.InputFormats#isStrict strict}. */
     TaskContent(
             String applicationId,
             int partitionCount,
@@ -63,7 +59,7 @@ record TaskContent(
                 totalsChecksum,
                 importOffset,
                 inputFingerprint,
-                false);
+                ExportNotes.NONE);
     }
 
     static TaskContent fromRow(NamedCsvRecord row) {
@@ -79,7 +75,7 @@ record TaskContent(
                 values.next(),
                 Long.parseLong(values.next()),
                 values.next(),
-                Boolean.parseBoolean(row.findField(UNUSUAL_JSON_COLUMN).orElse("")));
+                ExportNotes.fromRow(row));
     }
 
     /** Returns the columns for an added partition of the same task. */
@@ -95,7 +91,7 @@ record TaskContent(
                 "",
                 importOffset,
                 fingerprint,
-                acceptsUnusualJson);
+                new ExportNotes(notes.acceptsUnusualJson(), notes.importTopicId(), ""));
     }
 
     Stream<Object> streamValues() {

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class RetiredInputMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(RetiredInputMonitor.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
-    private static final Duration RETRY_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
 
     private final ConnectionOptions connection;
     private final String inputTopic;
@@ -38,16 +38,16 @@ public final class RetiredInputMonitor {
     }
 
     private void runLoop() {
+        long nextWarningNanos = System.nanoTime();
         for (boolean isFinished = false; !isFinished; ) {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             try {
                 isFinished = runsFirstTask() && monitorInput();
             } catch (RuntimeException e) {
-                if (!runsFirstTask()) {
-                    continue;
+                if (runsFirstTask() && System.nanoTime() - nextWarningNanos >= 0) {
+                    nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
+                    LOG.warn("Cannot check whether a former input has received payments: {}", e.toString());
                 }
-                LOG.warn("Cannot check whether a former input has received payments: {}", e.toString());
-                LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
             }
         }
     }
@@ -64,9 +64,6 @@ public final class RetiredInputMonitor {
                         return false;
                     }
                     progress = ApplicationTasks.readLastProgress(changelog, 0);
-                }
-                if (HandoverState.fromProgress(progress, inputTopic).equals(HandoverState.NONE)) {
-                    return true;
                 }
             }
             Optional<RetiredInput> retired = readRetiredInput();

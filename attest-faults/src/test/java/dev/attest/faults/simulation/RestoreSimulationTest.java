@@ -11,8 +11,11 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.migration.CutoverRequest;
 import dev.attest.migration.Importer;
 import dev.attest.migration.Reset;
+import dev.attest.migration.RetiredInput;
 import dev.attest.migration.Risk;
 import dev.attest.payments.Payments;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -331,6 +334,88 @@ class RestoreSimulationTest {
 
         assertThat(fixture.readResults("output", 2)).hasSize(1);
         assertThat(old.readHalts().get(0)).contains("that topic has lost those records");
+    }
+
+    @Test
+    void importsAreUnknownOnceTheExportedApplicationHasAnotherImportTopic() {
+        exportFirstPayment();
+        assertImportsAreUnknownAfterAReset();
+    }
+
+    /** An export of release 0.4.0 lacks that column. */
+    @Test
+    @KnownBug("Expecting code to raise a throwable")
+    void importsAreUnknownAlthoughTheBackupLacksTheImportTopicId() throws IOException {
+        exportFirstPayment();
+        Files.writeString(backup, Files.readString(backup).replace("import_topic_id", "ignored"));
+        assertImportsAreUnknownAfterAReset();
+    }
+
+    private void assertImportsAreUnknownAfterAReset() {
+        old.importFiles(writeIds("m,later," + START_MS));
+        old.replaceDisk();
+        fixture.runCommand(cluster -> new Reset(cluster, "old", null, true).resetApplication(false));
+        old = fixture.new Job("old", "input", "output", 1, false);
+        fixture.readResults("output", 2);
+        old.killWorker();
+        Job next = restoreBackup("new", "new-output");
+
+        assertRefusal(
+                () -> cutOver(next, null, Risk.PROVISIONAL_RESULTS), "imports of application old are not all known");
+        cutOver(next, null, Risk.PROVISIONAL_RESULTS, Risk.MISSING_IMPORTS);
+    }
+
+    @Test
+    void moveIsRefusedIfTheOnePaymentAfterTheBackupHasExpired() {
+        exportFirstPayment();
+        sendPayment("second", 10, START_MS);
+        assertThat(fixture.readResults("output", 2)).hasSize(2);
+        old.killWorker();
+        deleteRecords("input");
+
+        assertRefusal(() -> moveToInput("moved", "second-input"), "followed by deleted records");
+    }
+
+    @Test
+    @KnownBug("Expecting code to raise a throwable")
+    void moveIsRefusedIfOneUnreadPaymentHasExpired() {
+        exportFirstPayment();
+        old.killWorker();
+        sendPayment("second", 10, START_MS);
+        deleteRecords("input");
+
+        assertRefusal(() -> moveToInput("moved", "second-input"), "followed by deleted records");
+    }
+
+    @Test
+    void checkOfAFormerInputOutlastsARestoreAndEndsOnlyWithAnAcceptance() {
+        exportFirstPayment();
+        old.killWorker();
+        Job moved = moveToInput("moved", "second-input");
+        fixture.cluster.append(
+                MigrationFixture.createPayment(new TopicPartition("second-input", 0), "m", "second", 1, START_MS));
+        assertThat(fixture.readResults("output", 2)).hasSize(2);
+        backup = moved.exportState();
+        moved.killWorker();
+
+        Job restored = fixture.new Job("restored", "second-input", "output", 1, true);
+        restored.importBackup(backup);
+        cutOver(restored, null);
+        assertThat(RetiredInput.findInProperties(restored.readFirstLedger().properties()))
+                .map(RetiredInput::topic)
+                .hasValue("input");
+
+        backup = restored.exportState();
+        restored.killWorker();
+        assertRefusal(() -> moveToInput("last", "third-input"), "Topic input of an earlier move");
+    }
+
+    private Job moveToInput(String id, String input) {
+        Job job = fixture.new Job(id, input, "output", 1, true);
+        job.importBackup(backup);
+        fixture.runCommand(MigrationFixture.createCutover(
+                new CutoverRequest(id, input, null, null, true, false, Set.of(), Set.of()), null));
+        return job;
     }
 
     private void exportFirstPayment() {

@@ -11,6 +11,7 @@ import dev.attest.api.Partitioning;
 import dev.attest.api.Processors;
 import dev.attest.api.StartPosition;
 import dev.attest.api.Topic;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.payments.InputFormats;
 import dev.attest.payments.Payments;
@@ -271,6 +272,21 @@ class StartPositionTest {
         assertThatThrownBy(() -> run.runFor(30_000))
                 .hasStackTraceContaining("has the timestamp 2")
                 .hasStackTraceContaining("--earlier-ids retained");
+    }
+
+    /** The window is 60 s, so the ID has expired 61 s after its first payment. */
+    @Test
+    @KnownBug("duplicate")
+    void retryAtTheBeginningOfTheLookbackDoesNotRenewItsId() {
+        prepareRun(StartPosition.END.withLookback(PaymentSender.WINDOW));
+        run.cluster.append(createPayment("reused", Workload.START_TIME_MS));
+        run.cluster.append(createPayment("reused", Workload.START_TIME_MS + 50_000));
+        run.cluster.append(createPayment("other", Workload.START_TIME_MS + 100_000));
+        run.startWorkers();
+        run.runFor(30_000);
+        run.cluster.append(createPayment("reused", Workload.START_TIME_MS + 100_000));
+
+        assertOnlyResult("reused", "accepted");
     }
 
     private static ApplicationBuilder defineCopier() {
