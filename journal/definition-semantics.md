@@ -29,3 +29,7 @@ A Serde's configuration, a change inside its class, and one lambda in place of a
 ## Wrong guess
 
 Comparing definitions with `equals` makes every upgraded worker differ from the agreement at level 4. `Definition.matches` compares only what both have recorded.
+
+## Random versions
+
+`JobVersionSimulationTest` deploys four random changes of a DSL job under load and faults: windows with a roll-up, a merger, grace periods, sessions, a global join and a maximum delay. Its generator follows the advice of each refusal. 100 seeds, and so 400 deployments, were exact. With this check, the [order at the switch](ordering-switch.md) and the [deferral of windows](shorter-grace-period.md) removed together, 7 of 40 seeds failed. One early failure was the test's own: it sent current timestamps to workers whose clocks were 60 days behind.
