@@ -9,6 +9,7 @@ import dev.attest.commit.CommitCycle;
 import dev.attest.commit.Participant;
 import dev.attest.control.ControlReader;
 import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlState;
 import dev.attest.control.Definition;
 import dev.attest.control.LogMonitor;
 import dev.attest.control.RegistrationContext;
@@ -19,6 +20,7 @@ import dev.attest.log.LogReader;
 import dev.attest.peer.PeerNetwork;
 import dev.attest.program.Program;
 import dev.attest.protocol.Follower;
+import dev.attest.protocol.OwnershipContext;
 import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
@@ -108,7 +110,7 @@ abstract class LocalCopyTestBase {
                 log,
                 directory,
                 new DiskSpace(directory, scheduler),
-                null,
+                new OwnershipContext(/* worker= */ null, new ControlState(), /* writer= */ null, /* fencer= */ null),
                 monitor,
                 scheduler,
                 new WorkerListener() {},

@@ -1,7 +1,6 @@
 package dev.attest.backup;
 
 import dev.attest.control.ControlReader;
-import dev.attest.control.ControlWriter;
 import dev.attest.control.ErasureCall;
 import dev.attest.log.Log;
 import dev.attest.log.Topics;
@@ -22,7 +21,8 @@ public final class ErasureSteps {
     private ErasureSteps() {}
 
     /**
-     * Returns once every task has erased {@code subject}, with the tombstones by task.
+     * Returns once every task has erased {@code subject}, with the tombstones by task. If an earlier call has left a request for it,
+     * this one only waits for that.
      *
      * @throws IllegalStateException if that takes longer than {@code timeout}
      */
@@ -38,19 +38,25 @@ public final class ErasureSteps {
                 return control.isCaughtUp();
             });
 
-            ErasureCall call = new ErasureCall(
-                    Erasure.hashSubject(topics.applicationId(), subject),
-                    () -> RandomIds.createId(environment.getRandom()),
-                    source.getPartitionCount(),
-                    new ControlWriter(log, topics.getControl()),
-                    control,
-                    scheduling);
+            String subjectHash = Erasure.hashSubject(topics.applicationId(), subject);
+            ErasureCall call = ErasureCall.createForCommand(
+                    new ErasureCall.Caller(
+                            log,
+                            topics.getControl(),
+                            control,
+                            source.getPartitionCount(),
+                            () -> RandomIds.createId(environment.getRandom()),
+                            scheduling,
+                            environment.getClock()),
+                    subjectHash);
             long deadlineMs = scheduling.getNowMs() + timeout.toMillis();
             long nextReportMs = scheduling.getNowMs() + REPORT_INTERVAL_MS;
             while (!call.poll()) {
                 if (scheduling.getNowMs() > deadlineMs) {
                     throw new IllegalStateException(describeWait(call)
-                            + ". They will apply the request when they can; run the command again to confirm that");
+                            + (call.isRequested()
+                                    ? ". They will apply the request when they can; run the command again to confirm that"
+                                    : ". Run the command again"));
                 }
                 if (scheduling.getNowMs() >= nextReportMs) {
                     environment.printLine(describeWait(call));
@@ -59,11 +65,20 @@ public final class ErasureSteps {
                 scheduling.sleepMs(POLL_INTERVAL_MS);
                 control.poll(partition -> {});
             }
-            return call.getTombstones();
+            if (call.isRepetition()) {
+                environment.printLine(
+                        "This confirms the request of an earlier command, and keeps any input that followed it."
+                                + " Run the command again to erase that too.");
+            }
+            return call.getTombstones(subjectHash);
         }
     }
 
     private static String describeWait(ErasureCall call) {
+        if (!call.isRequested()) {
+            return "Kafka has not confirmed the request, which needs the end offset of each input partition"
+                    + (call.findLookupFailure() == null ? "" : ": " + call.findLookupFailure());
+        }
         List<Integer> tasks = call.listPendingTasks();
         return tasks.size() + " task(s) have not confirmed the erasure, such as "
                 + tasks.stream().limit(5).toList()

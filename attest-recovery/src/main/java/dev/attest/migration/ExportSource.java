@@ -4,6 +4,7 @@ import dev.attest.config.ConfigurationException;
 import dev.attest.control.ControlView;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.Lookback;
+import dev.attest.execution.PartialErasures;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.execution.TaskOrigin;
 import dev.attest.log.InputNames;
@@ -113,6 +114,9 @@ final class ExportSource {
                 .filter(input -> input.partition() % taskCount == partition)
                 .forEach(input -> names.add(InputNames.formatName(input, partition)));
         names.removeIf(name -> !pinnedIds.containsKey(InputNames.getTopic(name)));
+        if (PartialErasures.isPending(progress)) {
+            throw new IllegalStateException("Task " + partition + " has not finished an erasure. Export once it has");
+        }
         if (Lookback.isPending(progress)) {
             throw new IllegalStateException("Task " + partition
                     + " has not reached the start position of its input. Export once it has caught up");

@@ -1,5 +1,6 @@
 package dev.attest.recovery;
 
+import dev.attest.control.ControlRecord;
 import dev.attest.execution.HandoverState;
 import dev.attest.execution.ReplayDigest;
 import dev.attest.execution.ReplayExpectation;
@@ -7,9 +8,13 @@ import dev.attest.execution.SkippedInput;
 import dev.attest.log.AppendResult;
 import dev.attest.log.OffsetRange;
 import dev.attest.plan.Loss;
+import dev.attest.program.Erasure;
+import dev.attest.snapshot.StoredErasure;
 import dev.attest.snapshot.StoredSnapshot;
 import dev.attest.store.InputPosition;
 import dev.attest.store.InputProgress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +47,9 @@ final class MirroredTask {
     private final Map<TopicPartition, Long> outputEnds = new HashMap<>();
     private final List<Loss> losses = new ArrayList<>();
     private MirroredResults.@Nullable Pairing pairing;
+
+    /** With a {@link #pairing}, the offset in the output that follows the snapshot. */
+    private long outputStartOffset;
 
     /**
      * Selects the newest of {@code snapshots} that the mirror has reached in every topic. Blocks.
@@ -185,6 +193,8 @@ final class MirroredTask {
                     Objects.requireNonNull(ranges.get(outputs.get(0))),
                     inputRanges);
             pairing = results.getPairing();
+            outputStartOffset =
+                    Objects.requireNonNull(ranges.get(outputs.get(0))).start();
             losses.addAll(results.listLosses());
         } else if (outputs.size() < selected.listOutputs().size()) {
             addLoss(
@@ -243,7 +253,7 @@ final class MirroredTask {
                 .findFirst();
     }
 
-    /** Appends the results to import, and returns the progress with which the halted task continues. Blocks. */
+    /** Appends the results to import and the tombstones among them, and returns the progress with which the halted task continues. Blocks. */
     InputProgress prepareProgress(DamagedLog log) {
         InputProgress progress = FormerPositions.markPositions(
                 log, snapshot.getCommit().progress(), topic -> null, /* isSameCluster= */ false);
@@ -257,6 +267,29 @@ final class MirroredTask {
                     movePosition(log, progress, range.getKey(), range.getValue().start());
         }
         return pairing == null ? progress : addResults(log, progress, pairing);
+    }
+
+    /** Returns the task's tombstones with the other cluster's offsets, which an interrupted command has replaced in the control topic. */
+    private List<Erasure> listSourceTombstones(DamagedLog log, TopicPartition imports) {
+        List<Erasure> tombstones = new ArrayList<>();
+        for (Erasure tombstone :
+                log.getControl().getErasures().getTombstones(partition).values()) {
+            Erasure.Position position = tombstone.positions().get(log.getName(imports));
+            try {
+                tombstones.add(
+                        position == null || !position.topicId().equals(log.getTopicId(imports.topic()))
+                                ? tombstone
+                                : StoredErasure.readErasure(
+                                                snapshot.task().objects().store(),
+                                                log.getTopics().applicationId(),
+                                                tombstone.id(),
+                                                partition)
+                                        .tombstone());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return tombstones;
     }
 
     private static InputProgress movePosition(
@@ -281,7 +314,20 @@ final class MirroredTask {
         TopicPartition imports = Objects.requireNonNull(TaskImports.findImports(log, partition, located))
                 .partition();
         long importStart = FormerPositions.getOffset(located, imports.topic());
-        long importEnd = Math.max(importStart, appendImports(log, format, output, results, imports));
+        var erasures = new MirroredErasures(
+                log, listSourceTombstones(log, imports), snapshot.getCommit().progress(), inputRanges, imports);
+        erasures.visitReplay(
+                format,
+                output,
+                new OffsetRange(outputStartOffset, results.importedRange().start()),
+                results.replayEndOffset(),
+                importStart);
+        long importEnd = Math.max(importStart, appendImports(log, format, output, results, imports, erasures));
+        erasures.listTombstones(results.skippedRanges(), importEnd).stream()
+                .map(tombstone ->
+                        log.getControlWriter().append(new ControlRecord.CommittedErasure(partition, tombstone)))
+                .toList()
+                .forEach(log::readBack);
         TopicPartition input = inputRanges.keySet().iterator().next();
         long startOffset = FormerPositions.getOffset(located, input.topic());
         InputProgress progress = ReplayExpectation.replaceAttribute(
@@ -315,7 +361,8 @@ final class MirroredTask {
             ResultFormat format,
             TopicPartition output,
             MirroredResults.Pairing pairing,
-            TopicPartition imports) {
+            TopicPartition imports,
+            MirroredErasures erasures) {
         OffsetRange range = pairing.importedRange();
         Deque<CompletableFuture<AppendResult>> appends = new ArrayDeque<>();
         try (RecordScanner results = new RecordScanner(log, output, range.start(), range.end());
@@ -334,6 +381,10 @@ final class MirroredTask {
                                 format.imports()
                                         .resultEncoder()
                                         .encodeResult(result.key(), result.value(), inputs.takeValue(summary))));
+                erasures.visitResult(
+                        summary,
+                        () -> log.waitForResult("an append to " + imports, appends.getLast())
+                                .offset());
                 if (appends.size() > MAX_PENDING_APPEND_COUNT) {
                     var unused = log.waitForResult("an append to " + imports, appends.remove());
                 }

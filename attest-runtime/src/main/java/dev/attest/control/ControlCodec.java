@@ -20,6 +20,7 @@ import dev.attest.control.ControlRecord.RecordDecision;
 import dev.attest.control.ControlRecord.SnapshotRequest;
 import dev.attest.control.ControlRecord.TaskProducers;
 import dev.attest.program.AppliedSettings;
+import dev.attest.program.Erasure;
 import dev.attest.program.RecordFingerprints;
 import dev.attest.program.RecordId;
 import dev.attest.program.Retirements;
@@ -112,8 +113,11 @@ public final class ControlCodec {
     private static final RecordCodec<ControlRecord.InputStart> INPUT_START_CODEC =
             new RecordCodec<>(ControlRecord.InputStart.class);
 
-    private static final RecordCodec<ControlRecord.ErasureRequest> ERASURE_REQUEST_CODEC =
-            new RecordCodec<>(ControlRecord.ErasureRequest.class);
+    private record UntaggedErasureRequest(Erasure erasure) {}
+
+    private static final RecordCodec<UntaggedErasureRequest> ERASURE_REQUEST_CODEC =
+            new RecordCodec<>(UntaggedErasureRequest.class);
+    private static final TaggedFields.Tag ERASURE_TERMS = TaggedFields.Tag.createOptional(1);
     private static final RecordCodec<ControlRecord.ErasureReport> ERASURE_REPORT_CODEC =
             new RecordCodec<>(ControlRecord.ErasureReport.class);
     private static final RecordCodec<ControlRecord.CommittedErasure> COMMITTED_ERASURE_CODEC =
@@ -263,7 +267,10 @@ public final class ControlCodec {
                     .writeLong(accepted.partition())
                     .writeBytes(SETTINGS_CODEC.encode(accepted.settings()));
         } else if (record instanceof ControlRecord.ErasureRequest request) {
-            writer.writeLong(ERASURE_REQUEST).writeBytes(ERASURE_REQUEST_CODEC.encode(request));
+            writer.writeLong(ERASURE_REQUEST)
+                    .writeBytes(ERASURE_REQUEST_CODEC.encode(new UntaggedErasureRequest(request.erasure())));
+            request.terms()
+                    .ifPresent(terms -> writer.writeTagged(ERASURE_TERMS, field -> field.writeBytes(terms.encode())));
         } else if (record instanceof ControlRecord.ErasureReport report) {
             writer.writeLong(ERASURE_REPORT).writeBytes(ERASURE_REPORT_CODEC.encode(report));
         } else if (record instanceof ControlRecord.CommittedErasure erasure) {
@@ -445,7 +452,9 @@ public final class ControlCodec {
             case TASK_SETTINGS ->
                 new ControlRecord.TaskSettings(reader.readCount(), SETTINGS_CODEC.decode(reader.readBytes()));
             case INPUT_START -> INPUT_START_CODEC.decode(reader.readBytes());
-            case ERASURE_REQUEST -> ERASURE_REQUEST_CODEC.decode(reader.readBytes());
+            case ERASURE_REQUEST ->
+                new ControlRecord.ErasureRequest(
+                        ERASURE_REQUEST_CODEC.decode(reader.readBytes()).erasure());
             case ERASURE_REPORT -> ERASURE_REPORT_CODEC.decode(reader.readBytes());
             case COMMITTED_ERASURE -> COMMITTED_ERASURE_CODEC.decode(reader.readBytes());
             case SNAPSHOT_REQUEST -> SNAPSHOT_REQUEST_CODEC.decode(reader.readBytes());
@@ -517,6 +526,11 @@ public final class ControlCodec {
                     proposal.nonce(),
                     addTaggedFields(proposal.definition(), reader),
                     reader.readTagged(RESTORED_HISTORY, field -> DefinitionHistory.decode(field.readBytes())));
+        }
+        if (record instanceof ControlRecord.ErasureRequest request) {
+            return new ControlRecord.ErasureRequest(
+                    request.erasure(),
+                    reader.readTagged(ERASURE_TERMS, field -> ErasureTerms.decode(field.readBytes())));
         }
         if (record instanceof PartitionerRevocation revocation) {
             return new PartitionerRevocation(

@@ -275,7 +275,11 @@ public sealed interface ControlRecord {
     record InputStart(UUID nonce, String topic, UUID topicId, List<OffsetRange> partitions) implements ControlRecord {}
 
     /** Asks every task to apply {@code erasure}. Its writer appends the tombstone of this record once all have reported it. */
-    record ErasureRequest(Erasure erasure) implements ControlRecord {}
+    record ErasureRequest(Erasure erasure, Optional<ErasureTerms> terms) implements ControlRecord {
+        public ErasureRequest(Erasure erasure) {
+            this(erasure, Optional.empty());
+        }
+    }
 
     /** The live requests that a task has committed. It follows the {@link CommittedErasure} of each. */
     record ErasureReport(int partition, List<UUID> requestIds) implements ControlRecord {}

@@ -1,32 +1,35 @@
 package dev.attest.control;
 
 import dev.attest.program.Erasure;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The erasure records of a prefix of the control topic. One thread applies records; any thread reads. */
 public final class Erasures {
-    private final Map<Integer, List<UUID>> reports = new ConcurrentHashMap<>();
+    private final Map<Integer, Set<UUID>> reports = new ConcurrentHashMap<>();
     private final Map<Integer, Map<UUID, Erasure>> tombstones = new ConcurrentHashMap<>();
     private final AtomicLong version = new AtomicLong();
-    private volatile List<Erasure> requests = List.of();
+    private final Map<UUID, ControlRecord.ErasureRequest> requests = new ConcurrentSkipListMap<>();
 
     void applyRequest(ControlRecord.ErasureRequest request, boolean isLive) {
-        requests = Stream.concat(
-                        requests.stream().filter(other -> !other.equals(request.erasure())),
-                        isLive ? Stream.of(request.erasure()) : Stream.empty())
-                .toList();
+        if (isLive) {
+            requests.put(request.erasure().id(), request);
+        } else {
+            requests.remove(request.erasure().id());
+        }
         version.incrementAndGet();
     }
 
     void applyReport(ControlRecord.ErasureReport report) {
-        reports.put(report.partition(), report.requestIds());
+        reports.put(report.partition(), Set.copyOf(report.requestIds()));
         version.incrementAndGet();
     }
 
@@ -43,11 +46,27 @@ public final class Erasures {
     }
 
     public List<Erasure> listRequests() {
-        return requests;
+        return requests.values().stream()
+                .map(ControlRecord.ErasureRequest::erasure)
+                .toList();
+    }
+
+    public boolean hasRequest(UUID id) {
+        return requests.containsKey(id);
+    }
+
+    /** Returns null unless the request is live and has terms. */
+    public @Nullable ErasureTerms findTerms(UUID id) {
+        ControlRecord.ErasureRequest request = requests.get(id);
+        return request == null ? null : request.terms().orElse(null);
+    }
+
+    public Collection<ControlRecord.ErasureRequest> listRequestRecords() {
+        return Collections.unmodifiableCollection(requests.values());
     }
 
     public boolean isReported(int partition, UUID requestId) {
-        return reports.getOrDefault(partition, List.of()).contains(requestId);
+        return reports.getOrDefault(partition, Set.of()).contains(requestId);
     }
 
     /** Returns the task's tombstones by their IDs. */

@@ -6,36 +6,59 @@ import dev.attest.api.StateLifecycle;
 import dev.attest.program.Erasure;
 import dev.attest.program.ErasureQueue;
 import dev.attest.program.ExecutionContext;
-import dev.attest.runtime.Request;
+import dev.attest.program.InputEnds;
+import dev.attest.program.ProcessingException;
+import dev.attest.runtime.Stall;
+import dev.attest.store.FeatureLevel;
+import dev.attest.store.InputProgress;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ErasureQueue} of one execution. All deletions of an erasure are staged in one step, and so commit together. */
+/**
+ * The {@link ErasureQueue} of one execution. The erasures that are due share one scan, during which the task makes no call. Their
+ * deletions commit together with their tombstones, or else in pages, each with the {@link PartialErasures}.
+ */
 final class ErasureRunner implements ErasureQueue {
-    /** An erasure, and the offset of each input that it follows. */
-    private record Pending(Erasure erasure, Map<InputQueue, Request<Long>> endOffsets) {
-        boolean hasPositions() {
-            return endOffsets.isEmpty();
-        }
-    }
+    private static final long PAGE_BYTES = 1 << 20;
+
+    /** Limits an erasure at feature level 4, whose commits cannot have {@link PartialErasures}. */
+    private static final long MAX_SINGLE_COMMIT_BYTES = 64 << 20;
+
+    /** The erasures of one position. */
+    private record Group(ErasurePosition position, List<Erasure> erasures) {}
 
     private final TaskScope scope;
     private final ExecutionContext context;
     private final String applicationId;
     private final List<StateLifecycle.Erasure<?>> stores;
     private final List<InputRunner<?, ?>> inputs;
-    private final List<Pending> pending = new ArrayList<>();
+
+    /** By the value that gives the position. */
+    private final Map<Object, Group> pending = new LinkedHashMap<>();
+
     private final List<Outcome> outcomes = new ArrayList<>();
-    private List<Pending> due = List.of();
+    private @Nullable ErasurePosition holdingPosition;
+    private List<PartialErasures.Entry> due;
+
+    /** Those of {@link #due} that leave a tombstone, once some of their deletions are staged. */
+    private List<PartialErasures.Entry> partial;
+
+    /** Those of {@link #due} that leave a tombstone even if the scan finds nothing. */
+    private List<PartialErasures.Entry> recorded;
+
     private @Nullable ErasureScan scan;
     private boolean needsTombstoneStore;
+    private long oversizedSinceMs = -1;
 
     /** The timestamp of the last record that {@link #admitInput} has judged. */
     private long nextTimeMs = Long.MIN_VALUE;
@@ -51,24 +74,40 @@ final class ErasureRunner implements ErasureQueue {
         this.applicationId = applicationId;
         this.inputs = inputs;
         stores = application.lifecycle().erasures();
+        partial = PartialErasures.listEntries(context.progress());
+        due = partial;
+        recorded = partial;
     }
 
     @Override
-    public void addErasure(Erasure erasure) {
-        if (scope.hasTombstone(erasure)) {
+    public void addRequest(Erasure request, @Nullable InputEnds ends) {
+        addErasure(
+                request,
+                ends == null ? request.id() : ends,
+                () -> ErasurePosition.createForRequest(ends, inputs, scope, context));
+    }
+
+    @Override
+    public void addTombstone(Erasure tombstone) {
+        addErasure(
+                tombstone,
+                List.of(tombstone.positions(), tombstone.streamTimeMs()),
+                () -> ErasurePosition.createForTombstone(tombstone, inputs, context));
+    }
+
+    private void addErasure(Erasure erasure, Object key, Supplier<ErasurePosition> position) {
+        if (scope.hasTombstone(erasure)
+                || partial.stream().anyMatch(entry -> entry.tombstone().id().equals(erasure.id()))) {
             return;
         }
-        boolean hasPositions = !erasure.positions().isEmpty()
-                && inputs.stream().allMatch(input -> {
-                    Erasure.Position position = erasure.positions().get(input.getName());
-                    return position == null || position.topicId().equals(getTopicId(input));
-                });
-        Map<InputQueue, Request<Long>> endOffsets = new LinkedHashMap<>();
-        if (!hasPositions) {
-            inputs.forEach(
-                    input -> endOffsets.put(input.getQueue(), input.getQueue().requestEndOffset(null)));
+        if (!pending.containsKey(key)) {
+            ErasurePosition created = position.get();
+            pending.put(key, new Group(created, new ArrayList<>()));
+            if (holdingPosition == null || ErasurePosition.HOLD_ORDER.compare(created, holdingPosition) < 0) {
+                holdingPosition = created;
+            }
         }
-        pending.add(new Pending(erasure, endOffsets));
+        pending.get(key).erasures().add(erasure);
     }
 
     @Override
@@ -78,8 +117,13 @@ final class ErasureRunner implements ErasureQueue {
         return drained;
     }
 
+    @Override
+    public InputProgress saveField(InputProgress progress) {
+        return new PartialErasures(partial).saveField(progress);
+    }
+
     boolean isActive() {
-        return !pending.isEmpty();
+        return !pending.isEmpty() || !due.isEmpty();
     }
 
     /** Returns whether a new execution must repeat an erasure, because this one has no store for its tombstone. */
@@ -87,107 +131,147 @@ final class ErasureRunner implements ErasureQueue {
         return needsTombstoneStore;
     }
 
-    /** Returns the units of work, which are 0 unless an erasure is due. It precedes every other step of an active runner. */
-    long runStep() {
-        if (scan == null) {
-            due = pending.stream().filter(this::isDue).toList();
-            if (due.isEmpty()) {
-                return 0;
-            }
-            scan = new ErasureScan(
-                    scope,
-                    applicationId,
-                    stores,
-                    due.stream().map(Pending::erasure).toList());
-        }
-        if (!scan.isComplete()) {
-            return scan.scanPage();
-        }
-        for (Pending next : due) {
-            applyErasure(next, scan.getMatches(next.erasure));
-        }
-        pending.removeAll(due);
-        scan = null;
-        return 1;
+    /** Returns whether the task is at the position of an erasure that it cannot apply now, and so may run no step. */
+    boolean isSuspended() {
+        return needsTombstoneStore || (oversizedSinceMs >= 0 && !canCommitPages());
     }
 
-    private boolean isDue(Pending next) {
-        return next.hasPositions()
-                ? inputs.stream().allMatch(input -> hasReached(input, next.erasure))
-                : nextTimeMs > next.erasure.streamTimeMs()
-                        || next.endOffsets.entrySet().stream()
-                                .allMatch(end -> end.getValue().poll()
-                                        && end.getKey()
-                                                .hasReached(end.getValue().getResult()));
+    private boolean canCommitPages() {
+        return context.queries().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5);
     }
 
-    /** An input that has lost its tail ends below the position. */
-    private static boolean hasReached(InputRunner<?, ?> input, Erasure tombstone) {
-        InputQueue queue = input.getQueue();
-        return queue.hasReached(queue.isCaughtUp() ? 0 : getOffset(input, tombstone));
+    @Nullable
+    Stall findStall(long nowMs) {
+        return oversizedSinceMs < 0 || canCommitPages()
+                ? null
+                : new Stall(
+                        Stall.Cause.UPGRADE_PENDING,
+                        "an erasure has too many entries for one commit, and needs feature level 5."
+                                + " 'attest upgrade status' shows what that waits for",
+                        nowMs - oversizedSinceMs);
     }
 
-    private static long getOffset(InputRunner<?, ?> input, Erasure tombstone) {
-        Erasure.Position position = tombstone.positions().get(input.getName());
-        return position == null ? 0 : position.offset();
+    /** Returns the position beyond which no input may advance, or null. */
+    @Nullable
+    ErasurePosition findHoldingPosition() {
+        return holdingPosition;
     }
 
-    /** Returns {@code selected} unless its first record follows a pending tombstone. Otherwise returns an input whose first record does not, or null. */
+    /** Returns {@code selected}, or null if its first record is later than the stream time of a tombstone of other topics. */
     @Nullable
     InputRunner<?, ?> admitInput(InputRunner<?, ?> selected) {
         if (selected.getMode() == InputMode.PRIORITY) {
             return selected;
         }
-        if (precedesTombstones(selected)) {
-            nextTimeMs = selected.getMode() == InputMode.UNTIMED
-                    ? Long.MIN_VALUE
-                    : selected.getChecks().getMergeTimeMs();
-            return pending.stream().anyMatch(next -> !next.hasPositions() && nextTimeMs > next.erasure.streamTimeMs())
-                    ? null
-                    : selected;
+        nextTimeMs = selected.getMode() == InputMode.UNTIMED
+                ? Long.MIN_VALUE
+                : selected.getChecks().getMergeTimeMs();
+        return pending.values().stream().anyMatch(group -> group.position().precedesTime(nextTimeMs)) ? null : selected;
+    }
+
+    /** Returns the units of work, which are 0 unless an erasure is due. It precedes every other step of an active runner. */
+    long runStep() {
+        if (scan == null) {
+            if (due.isEmpty() && !takeDueErasures()) {
+                return 0;
+            }
+            if (stores.isEmpty()) {
+                throw ProcessingException.createRefusal(
+                        "an erasure has deleted only some of its entries, and this version of the application does not call"
+                                + " addErasure(). Deploy the previous version until the erasure has ended");
+            }
+            scan = new ErasureScan(
+                    scope,
+                    applicationId,
+                    stores,
+                    due.stream().map(entry -> entry.tombstone().subjectHash()).collect(Collectors.toSet()));
         }
-        for (InputRunner<?, ?> other : inputs) {
-            if (other.getMode() != InputMode.PRIORITY && other.getQueue().fill() && precedesTombstones(other)) {
-                return other;
+        if (!scan.isComplete() && scan.getMatchBytes() < (canCommitPages() ? PAGE_BYTES : MAX_SINGLE_COMMIT_BYTES)) {
+            return scan.scanPage();
+        }
+        return applyMatches(scan);
+    }
+
+    private boolean takeDueErasures() {
+        List<PartialErasures.Entry> taken = new ArrayList<>();
+        List<PartialErasures.Entry> tombstones = new ArrayList<>();
+        for (Iterator<Group> groups = pending.values().iterator(); groups.hasNext(); ) {
+            Group group = groups.next();
+            if (group.position().precedesTime(nextTimeMs) || group.position().isReached()) {
+                groups.remove();
+                for (Erasure erasure : group.erasures()) {
+                    PartialErasures.Entry entry = createEntry(erasure, group.position());
+                    taken.add(entry);
+                    if (!erasure.positions().isEmpty()) {
+                        tombstones.add(entry);
+                    }
+                }
             }
         }
-        return null;
+        if (taken.isEmpty()) {
+            return false;
+        }
+        due = taken;
+        recorded = tombstones;
+        holdingPosition = pending.values().stream()
+                .map(Group::position)
+                .min(ErasurePosition.HOLD_ORDER)
+                .orElse(null);
+        return true;
     }
 
-    private boolean precedesTombstones(InputRunner<?, ?> input) {
-        return pending.stream()
-                .noneMatch(next ->
-                        next.hasPositions() && input.getQueue().getFirstOffset() >= getOffset(input, next.erasure));
-    }
-
-    private void applyErasure(Pending next, List<ErasureScan.Match> matches) {
-        Erasure erasure = next.erasure;
-        if (matches.isEmpty() && erasure.positions().isEmpty()) {
-            outcomes.add(new Outcome(erasure.id(), Optional.empty()));
-            return;
+    private PartialErasures.Entry createEntry(Erasure erasure, ErasurePosition position) {
+        if (position.isRecorded()) {
+            // Only a failover gives a priority input a position. The store still has the other cluster's offsets.
+            return new PartialErasures.Entry(
+                    erasure,
+                    inputs.stream()
+                            .anyMatch(input -> input.getMode() == InputMode.PRIORITY
+                                    && erasure.positions().containsKey(input.getName())));
         }
-        ErasureTombstones tombstones = scope.findTombstones();
-        if (tombstones == null) {
-            needsTombstoneStore = true;
-            return;
-        }
-        Erasure tombstone = next.hasPositions()
-                ? erasure
-                : new Erasure(
+        return new PartialErasures.Entry(
+                new Erasure(
                         erasure.id(),
                         erasure.subjectHash(),
                         getPositions(),
-                        scope.getTime().getStreamTimeMs());
-        matches.forEach(match -> runTransaction(() -> match.store().delete(match.key())));
-        runTransaction(() -> tombstones.addTombstone(tombstone));
-        outcomes.add(new Outcome(erasure.id(), next.hasPositions() ? Optional.empty() : Optional.of(tombstone)));
+                        scope.getTime().getStreamTimeMs()),
+                /* isNew= */ true);
     }
 
-    /** One transaction for all entries of a subject could exceed its limit. */
-    private void runTransaction(Runnable write) {
-        scope.getTransaction().begin();
-        write.run();
-        scope.getTransaction().commit();
+    /** Stages the deletions that {@code current} has found, and the tombstones if it is complete. Returns the units of work. */
+    private long applyMatches(ErasureScan current) {
+        Map<Boolean, List<PartialErasures.Entry>> byTombstone = due.stream()
+                .collect(Collectors.partitioningBy(
+                        entry -> current.hasMatched(entry.tombstone().subjectHash()) || recorded.contains(entry)));
+        List<PartialErasures.Entry> applied = byTombstone.getOrDefault(true, List.of());
+        ErasureTombstones tombstones = scope.findTombstones();
+        if (!applied.isEmpty() && tombstones == null) {
+            needsTombstoneStore = true;
+            return 1;
+        }
+        if (!current.isComplete() && !canCommitPages()) {
+            oversizedSinceMs = context.clock().getMonotonicMs();
+            return 1;
+        }
+        long units = 1L + current.deleteMatches();
+        if (!current.isComplete()) {
+            partial = applied;
+            return units;
+        }
+        for (PartialErasures.Entry entry : applied) {
+            scope.getTransaction().begin();
+            Objects.requireNonNull(tombstones).addTombstone(entry.tombstone());
+            scope.getTransaction().commit();
+            outcomes.add(new Outcome(
+                    entry.tombstone().id(), Optional.of(entry.tombstone()).filter(unused -> entry.isNew())));
+        }
+        byTombstone
+                .getOrDefault(false, List.of())
+                .forEach(entry -> outcomes.add(new Outcome(entry.tombstone().id(), Optional.empty())));
+        due = List.of();
+        partial = List.of();
+        scan = null;
+        return units;
     }
 
     /** A priority input has no index in the order of a replay. Its processor can ask whether a subject is erased. */
@@ -198,14 +282,10 @@ final class ErasureRunner implements ErasureQueue {
                 positions.put(
                         input.getName(),
                         new Erasure.Position(
-                                getTopicId(input),
+                                ErasurePosition.getTopicId(input, context),
                                 Math.max(0, input.getQueue().getPosition().offset())));
             }
         }
         return positions;
-    }
-
-    private UUID getTopicId(InputRunner<?, ?> input) {
-        return Destination.describeTopic(context, input.getTopic()).id();
     }
 }

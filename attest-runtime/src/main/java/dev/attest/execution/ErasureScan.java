@@ -8,30 +8,38 @@ import dev.attest.store.ScanPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
-/** Finds the entries of some subjects in the erasable stores of one task, a page at a time. Nothing may write meanwhile. */
+/** Finds and deletes the entries of some subjects in the erasable stores of one task, a page at a time. Nothing else may write meanwhile. */
 final class ErasureScan {
     private static final int PAGE_SIZE = 256;
 
+    /** An estimate of the heap that a deletion needs besides its key, until its commit. */
+    private static final int MATCH_OVERHEAD_BYTES = 256;
+
     /** The key of an entry, and the store that has it. */
     @SuppressWarnings("ArrayRecordComponent") // These records are never compared.
-    record Match(KeyValueBuffer store, byte[] key) {}
+    private record Match(KeyValueBuffer store, byte[] key) {}
 
     private final TaskScope scope;
     private final String applicationId;
     private final Deque<StateLifecycle.Erasure<?>> unscannedStores;
-    private final Map<String, List<Match>> matchesByHash = new HashMap<>();
+    private final Set<String> subjectHashes;
+    private final Set<String> matchedHashes = new HashSet<>();
+    private final List<Match> matches = new ArrayList<>();
+    private long matchBytes;
     private byte[] nextKey = Scans.FIRST_KEY;
 
-    ErasureScan(TaskScope scope, String applicationId, List<StateLifecycle.Erasure<?>> stores, List<Erasure> erasures) {
+    ErasureScan(
+            TaskScope scope, String applicationId, List<StateLifecycle.Erasure<?>> stores, Set<String> subjectHashes) {
         this.scope = scope;
         this.applicationId = applicationId;
         unscannedStores = new ArrayDeque<>(stores);
-        erasures.forEach(erasure -> matchesByHash.put(erasure.subjectHash(), new ArrayList<>()));
+        this.subjectHashes = subjectHashes;
     }
 
     boolean isComplete() {
@@ -60,16 +68,37 @@ final class ErasureScan {
             byte[] subject = erasable.toSubject()
                     .apply(keys.decode(
                             erasable.store() instanceof KeyValueSpec ? key.clone() : TimePrefix.getPayload(key)));
-            List<Match> matches =
-                    subject == null ? null : matchesByHash.get(Erasure.hashSubject(applicationId, subject));
-            if (matches != null) {
+            String hash = subject == null ? "" : Erasure.hashSubject(applicationId, subject);
+            if (subjectHashes.contains(hash)) {
+                matchedHashes.add(hash);
                 matches.add(new Match(store, key));
+                matchBytes += key.length + MATCH_OVERHEAD_BYTES;
             }
         }
         return page;
     }
 
-    List<Match> getMatches(Erasure erasure) {
-        return Objects.requireNonNull(matchesByHash.get(erasure.subjectHash()));
+    /** Returns whether the scan has found an entry of the subject so far. */
+    boolean hasMatched(String subjectHash) {
+        return matchedHashes.contains(subjectHash);
+    }
+
+    /** Returns an estimate of the heap that {@link #deleteMatches} would need. */
+    long getMatchBytes() {
+        return matchBytes;
+    }
+
+    /** Stages the deletion of the entries that it has found since the last call, and returns their count. */
+    int deleteMatches() {
+        int count = matches.size();
+        for (Match match : matches) {
+            // One transaction for all of them could exceed its limit.
+            scope.getTransaction().begin();
+            match.store().delete(match.key());
+            scope.getTransaction().commit();
+        }
+        matches.clear();
+        matchBytes = 0;
+        return count;
     }
 }

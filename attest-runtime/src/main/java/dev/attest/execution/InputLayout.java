@@ -2,6 +2,7 @@ package dev.attest.execution;
 
 import dev.attest.log.Topics;
 import dev.attest.program.ExecutionContext;
+import dev.attest.program.InputEnds;
 import dev.attest.program.LogQueries;
 import dev.attest.runtime.Request;
 import java.util.ArrayList;
@@ -40,6 +41,13 @@ final class InputLayout {
             }
         }
         return false;
+    }
+
+    /** Returns whether {@code ends} shows a record in a partition of {@code topic} that only a later execution reads. */
+    boolean hasUnreadRecords(String topic, InputEnds.Topic ends) {
+        return ends.offsets().stream()
+                .skip(sourceCounts.getOrDefault(topic, Integer.MAX_VALUE))
+                .anyMatch(offset -> offset > 0);
     }
 
     /** Succeeds only if a broker knows no further partition of any input. Otherwise the execution is about to end. */

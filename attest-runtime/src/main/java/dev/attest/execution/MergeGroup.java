@@ -71,6 +71,12 @@ final class MergeGroup {
     /** Returns the input whose first record is next, or null if there is none or an earlier one may be unfetched. */
     @Nullable
     InputRunner<?, ?> selectInput() {
+        return selectInput(null);
+    }
+
+    /** Like {@link #selectInput()}, among the inputs that {@code erasure} does not hold. */
+    @Nullable
+    InputRunner<?, ?> selectInput(@Nullable ErasurePosition erasure) {
         int earliest = -1;
         for (int index = 0; index < inputs.length; index++) {
             InputRunner<?, ?> input = inputs[index];
@@ -82,9 +88,10 @@ final class MergeGroup {
                 if (!queue.isCaughtUp()) {
                     return null;
                 }
-            } else if (earliest < 0
-                    || input.getChecks().getMergeTimeMs()
-                            < inputs[earliest].getChecks().getMergeTimeMs()) {
+            } else if ((erasure == null || !erasure.holdsInput(input))
+                    && (earliest < 0
+                            || input.getChecks().getMergeTimeMs()
+                                    < inputs[earliest].getChecks().getMergeTimeMs())) {
                 earliest = index;
             }
         }

@@ -73,7 +73,7 @@ final class StreamTimeOrder implements CallOrder {
 
     private long runStep(MergeGroup group) {
         try {
-            if (erasures.needsRestart()) {
+            if (erasures.isSuspended()) {
                 return 0;
             }
             long erasureUnits = erasures.isActive() ? erasures.runStep() : 0;
@@ -87,7 +87,9 @@ final class StreamTimeOrder implements CallOrder {
                 scheduler.advanceTime(idleTargetMs);
                 return 1;
             }
-            InputRunner<?, ?> input = queries.isDraining() && !group.isNeededToDrain() ? null : group.selectInput();
+            InputRunner<?, ?> input = queries.isDraining() && !group.isNeededToDrain()
+                    ? null
+                    : group.selectInput(erasures.findHoldingPosition());
             if (erasures.isActive()) {
                 input = input == null ? null : erasures.admitInput(input);
                 // The selection can have passed the markers before an erasure's position.
@@ -126,6 +128,10 @@ final class StreamTimeOrder implements CallOrder {
     @Override
     public List<Stall> listWaits(long nowMs) {
         List<Stall> waits = new ArrayList<>(0);
+        Stall erasure = erasures.findStall(nowMs);
+        if (erasure != null) {
+            waits.add(erasure);
+        }
         for (MergeGroup group : groups) {
             Stall wait = group.findStall(nowMs);
             if (wait != null) {

@@ -28,19 +28,26 @@ public record StoredErasure(int partition, Erasure tombstone, UUID changelogId, 
         return applicationId + "/erasures/";
     }
 
-    /** Writes this object to the worker's store, if it has one. */
-    public CompletableFuture<?> writeTo(SnapshotService snapshots, String applicationId) {
-        URI uri = snapshots.getSettings().store();
-        return uri == null
-                ? CompletableFuture.completedFuture(true)
-                : snapshots.createJob().runStep(() -> {
-                    snapshots
-                            .getStore(uri)
-                            .putObject(
-                                    formatPrefix(applicationId) + tombstone.id() + "-" + partition,
-                                    ObjectContent.fromBytes(CODEC.encode(this)));
-                    return true;
-                });
+    private static String formatKey(String applicationId, UUID id, int partition) {
+        return formatPrefix(applicationId) + id + "-" + partition;
+    }
+
+    /** Writes this object to the store at {@code uri}. */
+    public CompletableFuture<?> writeTo(SnapshotService snapshots, URI uri, String applicationId) {
+        return snapshots.createJob().runStep(() -> {
+            snapshots
+                    .getStore(uri)
+                    .putObject(
+                            formatKey(applicationId, tombstone.id(), partition),
+                            ObjectContent.fromBytes(CODEC.encode(this)));
+            return true;
+        });
+    }
+
+    /** Reads the tombstone {@code id} of task {@code partition}. Blocks. */
+    public static StoredErasure readErasure(ObjectStore store, String applicationId, UUID id, int partition)
+            throws IOException {
+        return readObject(store, formatKey(applicationId, id, partition));
     }
 
     /**
@@ -52,17 +59,20 @@ public record StoredErasure(int partition, Erasure tombstone, UUID changelogId, 
         List<StoredErasure> erasures = new ArrayList<>();
         String prefix = formatPrefix(applicationId);
         for (String key : store.listObjects(prefix).keySet()) {
-            if (!NAME.matcher(key.substring(prefix.length())).matches()) {
-                continue;
-            }
-            try (InputStream input = store.openObject(key, 0, MAX_BYTES)) {
-                erasures.add(CODEC.decode(input.readNBytes(MAX_BYTES)));
-            } catch (CorruptionException e) {
-                throw new SnapshotDamageException("the tombstone " + key
-                        + " is damaged. Delete that object alone, and repeat its erasure after a restore: "
-                        + e.getMessage());
+            if (NAME.matcher(key.substring(prefix.length())).matches()) {
+                erasures.add(readObject(store, key));
             }
         }
         return erasures;
+    }
+
+    private static StoredErasure readObject(ObjectStore store, String key) throws IOException {
+        try (InputStream input = store.openObject(key, 0, MAX_BYTES)) {
+            return CODEC.decode(input.readNBytes(MAX_BYTES));
+        } catch (CorruptionException e) {
+            throw new SnapshotDamageException("the tombstone " + key
+                    + " is damaged. Delete that object alone, and repeat its erasure after a restore: "
+                    + e.getMessage());
+        }
     }
 }

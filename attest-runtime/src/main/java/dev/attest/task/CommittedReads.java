@@ -1,6 +1,7 @@
 package dev.attest.task;
 
 import dev.attest.control.Agreement;
+import dev.attest.execution.PartialErasures;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.runtime.AbandonedCallError;
 import dev.attest.runtime.Clock;
@@ -79,6 +80,12 @@ public final class CommittedReads {
             read.result()
                     .completeExceptionally(new IllegalStateException(
                             "the task replays lost commits; it answers reads once its state matches its results"));
+            return;
+        }
+        if (last != null && PartialErasures.isPending(last.header().progress())) {
+            read.result()
+                    .completeExceptionally(new IllegalStateException(
+                            "the task applies an erasure; it answers reads once that has ended"));
             return;
         }
         GuardedReader reader = null;

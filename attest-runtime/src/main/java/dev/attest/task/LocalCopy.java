@@ -111,6 +111,10 @@ final class LocalCopy implements Replica {
         role = newRole;
     }
 
+    int getPartition() {
+        return partition;
+    }
+
     CopyRole getRole() {
         return role;
     }

@@ -6,15 +6,21 @@ import dev.attest.changelog.SupersessionCheck;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
+import dev.attest.execution.ErasureTombstones;
 import dev.attest.log.LogException;
+import dev.attest.program.Erasure;
 import dev.attest.store.CommitPoint;
+import dev.attest.store.TaskStore;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a copy that is not placed here. They stay open briefly, in case the task returns, and are deleted much
- * later, or when the disk runs low, once another worker has committed past them and the log can rebuild it. A copy
+ * later, or when the disk runs low or they lack an erasure, once another worker has committed past them and the log can rebuild it. A copy
  * that the log contradicts halts the task instead.
  *
  * <p>A claim alone proves no other copy: it can be that of a rebuild on a full disk. A worker that cannot write its files releases
@@ -43,6 +49,9 @@ final class Retention implements AutoCloseable {
     private @Nullable ForkCheck forkCheck;
     private long nextForkCheckMs;
     private long nextEarlyCheckMs;
+
+    private int checkedTombstoneCount;
+    private boolean lacksErasure;
 
     /** The first claim that was seen of the worker that holds the task. */
     private @Nullable Logged<ControlRecord.Claim> holder;
@@ -121,7 +130,24 @@ final class Retention implements AutoCloseable {
     private boolean isDeletionDue(long ageMs, long nowMs) {
         return nowMs - holderChangeMs >= MIN_HOLD_MS
                 && (ageMs >= retentionMs
-                        || (nowMs >= nextEarlyCheckMs && context.diskSpace().tryAcquireDeletion()));
+                        || (nowMs >= nextEarlyCheckMs
+                                && (checkLacksErasure() || context.diskSpace().tryAcquireDeletion())));
+    }
+
+    /** Returns whether the files can have entries that the task has erased since. */
+    private boolean checkLacksErasure() {
+        Map<UUID, Erasure> tombstones =
+                context.ownership().control().getErasures().getTombstones(copy.getPartition());
+        if (!lacksErasure && tombstones.size() != checkedTombstoneCount) {
+            checkedTombstoneCount = tombstones.size();
+            TaskStore store = copy.open();
+            lacksErasure = !store.isComplete()
+                    || !ErasureTombstones.listTombstones(store.readCommitted()).stream()
+                            .map(Erasure::id)
+                            .collect(Collectors.toSet())
+                            .containsAll(tombstones.keySet());
+        }
+        return lacksErasure;
     }
 
     private void deleteIfRebuildable(Supplier<Changelog> changelog, boolean isExpired, TaskHost host) {
@@ -151,7 +177,9 @@ final class Retention implements AutoCloseable {
         }
         if (isReplaced) {
             copy.wipe("the task has not been placed on this worker"
-                    + (isExpired ? " for " + retentionMs / 60_000 + " minutes" : " recently, and disk space is low"));
+                    + (isExpired
+                            ? " for " + retentionMs / 60_000 + " minutes"
+                            : " recently, and " + (lacksErasure ? "this copy lacks an erasure" : "disk space is low")));
             isDeleted = true;
         }
         if (copy.pollWipe(host)) {

@@ -3,21 +3,28 @@ package dev.attest.task;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
 import dev.attest.control.ControlWriter;
+import dev.attest.control.ErasureTerms;
 import dev.attest.control.Erasures;
 import dev.attest.execution.ErasureTombstones;
+import dev.attest.execution.PartialErasures;
 import dev.attest.program.Erasure;
 import dev.attest.program.ErasureQueue;
 import dev.attest.runtime.Request;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.store.CommitField;
+import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
+import dev.attest.store.SnapshotCatalog;
 import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
+import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +38,17 @@ final class TaskErasures {
 
     private static final CommitField<Applied> FIELD = new CommitField<>(17, Applied.class);
 
+    private static final int MAX_PUBLICATION_COUNT = 64;
+
     private final int partition;
     private final ErasureQueue queue;
     private final WorkerContext context;
     private final TaskHost host;
     private final ControlView control;
+
+    /** The worker's snapshot store, or else the one that has the task's snapshots. */
+    private final @Nullable URI storeUri;
+
     private final Set<UUID> knownRequests = new HashSet<>();
     private final Set<UUID> knownTombstones = new HashSet<>();
 
@@ -45,6 +58,10 @@ final class TaskErasures {
     private List<ErasureQueue.Outcome> sealed;
     private List<ErasureQueue.Outcome> committed;
     private @Nullable Request<Long> publication;
+    private List<Erasure> publishing = List.of();
+
+    /** The new tombstones of this owner. After a failover, the control topic has one before the snapshot store does. */
+    private final Set<UUID> unstoredIds = new HashSet<>();
 
     /** The {@link Erasures#getVersion} for which nothing remains to be done. */
     private long handledVersion;
@@ -61,6 +78,11 @@ final class TaskErasures {
         this.context = context;
         this.host = host;
         control = context.ownership().control();
+        SnapshotCatalog catalog = progress.findField(SnapshotCatalog.FIELD);
+        URI ownUri = context.snapshots().getSettings().store();
+        storeUri = ownUri != null || catalog == null
+                ? ownUri
+                : URI.create(catalog.location().uri());
         Applied applied = progress.findField(FIELD);
         sealed = applied == null ? List.of() : applied.outcomes();
         committed = sealed;
@@ -80,8 +102,10 @@ final class TaskErasures {
     /** Returns the store of the tombstones if the task has one or can need one. Its addition costs an acquisition, once. */
     static List<StoreDefinition> listStores(int partition, TaskStore store, WorkerContext context) {
         Erasures erasures = context.ownership().control().getErasures();
+        CommitPoint last = store.getLastCommit();
         boolean isNeeded = context.program().supportsErasure()
-                && (!erasures.listRequests().isEmpty()
+                && ((last != null && PartialErasures.isPending(last.header().progress()))
+                        || !erasures.listRequests().isEmpty()
                         || !erasures.getTombstones(partition).isEmpty()
                         || !store.readCommitted()
                                 .getKeyValueStore(StoreDefinition.ERASURES.name())
@@ -99,15 +123,21 @@ final class TaskErasures {
         }
         for (Erasure tombstone : erasures.getTombstones(partition).values()) {
             if (knownTombstones.add(tombstone.id())) {
-                queue.addErasure(tombstone);
+                queue.addTombstone(tombstone);
             }
         }
-        for (Erasure request : erasures.listRequests()) {
-            if (!knownTombstones.contains(request.id()) && knownRequests.add(request.id())) {
-                queue.addErasure(request);
+        for (ControlRecord.ErasureRequest request : erasures.listRequestRecords()) {
+            UUID id = request.erasure().id();
+            // A report without a tombstone shows that the task had no entry, even if a restore has undone that commit.
+            if (!knownTombstones.contains(id) && knownRequests.add(id) && !erasures.isReported(partition, id)) {
+                queue.addRequest(
+                        request.erasure(),
+                        request.terms().map(ErasureTerms::ends).orElse(null));
             }
         }
         if (publication == null || (publication.poll() && publication.getResult() < control.getPosition())) {
+            publishing.forEach(tombstone -> unstoredIds.remove(tombstone.id()));
+            publishing = List.of();
             publication = startPublication(erasures);
             handledVersion = publication == null ? version : -1;
         }
@@ -123,26 +153,23 @@ final class TaskErasures {
                         lostTombstones.stream()
                                 .filter(tombstone ->
                                         !erasures.getTombstones(partition).containsKey(tombstone.id())))
-                .limit(1)
+                .limit(MAX_PUBLICATION_COUNT)
                 .toList();
         if (!unpublished.isEmpty()) {
-            Erasure tombstone = unpublished.get(0);
-            StoredErasure stored = new StoredErasure(
-                    partition,
-                    tombstone,
-                    context.monitor().getChangelog().id(),
-                    control.getReplacedChangelogs().stream().sorted().toList());
+            publishing = unpublished;
             return new Request<>(
-                    "publish an erasure of task " + partition,
+                    "publish the erasures of task " + partition,
                     host,
-                    () -> stored.writeTo(context.snapshots(), context.settings().applicationId())
-                            .thenCompose(
-                                    unused -> writer.append(new ControlRecord.CommittedErasure(partition, tombstone))));
+                    () -> unpublished.stream()
+                            .map(tombstone -> publishTombstone(tombstone, writer))
+                            .reduce((first, second) -> first.thenCombine(second, Math::max))
+                            .orElseThrow());
         }
+        Set<UUID> committedIds =
+                committed.stream().map(ErasureQueue.Outcome::id).collect(Collectors.toSet());
         List<UUID> requestIds = erasures.listRequests().stream()
                 .map(Erasure::id)
-                .filter(id ->
-                        committed.stream().anyMatch(outcome -> outcome.id().equals(id)))
+                .filter(id -> committedIds.contains(id) || erasures.isReported(partition, id))
                 .toList();
         return requestIds.stream().allMatch(id -> erasures.isReported(partition, id))
                 ? null
@@ -152,23 +179,39 @@ final class TaskErasures {
                         () -> writer.append(new ControlRecord.ErasureReport(partition, requestIds)));
     }
 
+    private CompletableFuture<Long> publishTombstone(Erasure tombstone, ControlWriter writer) {
+        CompletableFuture<?> write = storeUri == null
+                ? CompletableFuture.completedFuture(true)
+                : new StoredErasure(
+                                partition,
+                                tombstone,
+                                context.monitor().getChangelog().id(),
+                                control.getReplacedChangelogs().stream()
+                                        .sorted()
+                                        .toList())
+                        .writeTo(
+                                context.snapshots(),
+                                storeUri,
+                                context.settings().applicationId());
+        return write.thenCompose(unused -> writer.append(new ControlRecord.CommittedErasure(partition, tombstone)));
+    }
+
     private boolean isPublished(ErasureQueue.Outcome outcome, Erasures erasures) {
         return outcome.tombstone()
-                .map(tombstone ->
-                        tombstone.equals(erasures.getTombstones(partition).get(tombstone.id())))
+                .map(tombstone -> !unstoredIds.contains(tombstone.id())
+                        && tombstone.equals(erasures.getTombstones(partition).get(tombstone.id())))
                 .orElse(true);
     }
 
-    /** Returns {@code progress} with the field of the next commit. It follows {@link dev.attest.program.Execution#drain}. */
-    InputProgress saveField(InputProgress progress) {
+    /** Returns {@code progress} with the fields of the next commit. It follows {@link dev.attest.program.Execution#drain}. */
+    InputProgress saveField(InputProgress drained) {
+        InputProgress progress = queue.saveField(drained);
         List<ErasureQueue.Outcome> staged = queue.drainOutcomes();
         if (!staged.isEmpty() || !sealed.isEmpty()) {
+            Set<UUID> stagedIds = staged.stream().map(ErasureQueue.Outcome::id).collect(Collectors.toSet());
+            staged.forEach(outcome -> outcome.tombstone().ifPresent(tombstone -> unstoredIds.add(tombstone.id())));
             sealed = Stream.concat(
-                            sealed.stream()
-                                    .filter(earlier -> isNeeded(earlier)
-                                            && staged.stream()
-                                                    .noneMatch(outcome ->
-                                                            outcome.id().equals(earlier.id()))),
+                            sealed.stream().filter(earlier -> isNeeded(earlier) && !stagedIds.contains(earlier.id())),
                             staged.stream())
                     .toList();
         }
@@ -183,7 +226,7 @@ final class TaskErasures {
     /** The claim of the next owner must follow the removal of a request. That owner could otherwise see it as new. */
     private boolean isNeeded(ErasureQueue.Outcome outcome) {
         Erasures erasures = control.getErasures();
-        return erasures.listRequests().stream().anyMatch(request -> request.id().equals(outcome.id()))
+        return erasures.hasRequest(outcome.id())
                 || !isPublished(outcome, erasures)
                 || control.getTask(partition).claims().size() != 1;
     }

@@ -1,33 +1,34 @@
 package dev.attest.worker;
 
-import dev.attest.control.ControlWriter;
 import dev.attest.control.ErasureCall;
 import dev.attest.program.Erasure;
 import dev.attest.runtime.Scheduling;
 import dev.attest.task.WorkerContext;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the erasures that this worker's application requests. Any thread adds one, and the control loop polls them. */
+/**
+ * Runs the erasures that this worker's application requests, in batches that share one position and one scan. Any thread adds
+ * one, and the control loop polls them.
+ */
 final class ErasureCalls {
-    private static final class Call {
-        final byte[] subject;
-        final CompletableFuture<Set<Integer>> result = new CompletableFuture<>();
+    /** Each commit and each report of a task lists the live requests. */
+    private static final int MAX_BATCH_SIZE = 1_000;
 
-        @Nullable
-        ErasureCall request;
+    private record Call(String subjectHash, CompletableFuture<Set<Integer>> result) {}
 
-        Call(byte[] subject) {
-            this.subject = subject;
-        }
-    }
-
+    /** The calls of the batch come first. */
     private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+
+    private List<Call> batchCalls = List.of();
+    private @Nullable ErasureCall batch;
     private final WorkerContext context;
     private final Scheduling scheduling;
     private final Supplier<UUID> ids;
@@ -45,7 +46,8 @@ final class ErasureCalls {
             return CompletableFuture.failedFuture(
                     new IllegalStateException("the application does not call addErasure()"));
         }
-        Call call = new Call(subject.clone());
+        Call call =
+                new Call(Erasure.hashSubject(context.settings().applicationId(), subject), new CompletableFuture<>());
         calls.add(call);
         if (isClosed) {
             close();
@@ -55,29 +57,38 @@ final class ErasureCalls {
 
     /** Requires that the worker has joined its application. */
     void poll() {
-        calls.removeIf(this::pollCall);
-    }
-
-    private boolean pollCall(Call call) {
-        if (call.request == null) {
+        if (batch == null && !calls.isEmpty()) {
+            batchCalls = calls.stream().limit(MAX_BATCH_SIZE).toList();
             try {
-                call.request = new ErasureCall(
-                        Erasure.hashSubject(context.settings().applicationId(), call.subject),
-                        ids,
-                        context.monitor().getChangelog().getPartitionCount(),
-                        new ControlWriter(
-                                context.log(), context.program().getTopics().getControl()),
-                        context.ownership().control(),
-                        scheduling);
+                batch = ErasureCall.createForWorker(
+                        new ErasureCall.Caller(
+                                context.log(),
+                                context.program().getTopics().getControl(),
+                                context.ownership().control(),
+                                context.monitor().getChangelog().getPartitionCount(),
+                                ids,
+                                scheduling,
+                                context.clock()),
+                        batchCalls.stream().map(Call::subjectHash).toList());
             } catch (IllegalStateException e) {
-                call.result.completeExceptionally(e);
-                return true;
+                endBatch(call -> call.result.completeExceptionally(e));
             }
         }
-        if (call.request.poll()) {
-            call.result.complete(call.request.getTombstones().keySet());
+        ErasureCall current = batch;
+        if (current != null && current.poll()) {
+            endBatch(call ->
+                    call.result.complete(current.getTombstones(call.subjectHash).keySet()));
         }
-        return call.result.isDone();
+    }
+
+    private void endBatch(Consumer<Call> completion) {
+        for (Call call : batchCalls) {
+            completion.accept(call);
+            calls.remove();
+        }
+        batchCalls = List.of();
+        batch = null;
+        scheduling.scheduleStep(0);
     }
 
     void close() {

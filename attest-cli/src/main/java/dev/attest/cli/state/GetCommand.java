@@ -16,6 +16,7 @@ import dev.attest.control.Agreement;
 import dev.attest.control.CandidateSet;
 import dev.attest.control.ControlView;
 import dev.attest.execution.ApplicationProgram;
+import dev.attest.execution.PartialErasures;
 import dev.attest.execution.ReplayExpectation;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
@@ -172,6 +173,9 @@ public final class GetCommand implements Callable<Integer> {
             if (ReplayExpectation.isPending(last.record().getHeader().progress())) {
                 throw new IllegalStateException("task " + partition
                         + " has not reproduced the results of its lost commits. See docs/runbook.md");
+            }
+            if (PartialErasures.isPending(last.record().getHeader().progress())) {
+                throw new IllegalStateException("task " + partition + " has not finished an erasure. Try again later");
             }
             if (KeyValueReplay.findStartOffset(last.record()) < logStart) {
                 return rebuildTotals(source, program, partition);

@@ -180,6 +180,10 @@ final class WorkerProcess {
                 : worker.runQuery(queryName, key, partition);
     }
 
+    CompletableFuture<Set<Integer>> eraseSubject(byte[] subject) {
+        return Objects.requireNonNull(worker).eraseSubject(subject);
+    }
+
     void requestStop() {
         isStopRequested = true;
         if (worker != null) {

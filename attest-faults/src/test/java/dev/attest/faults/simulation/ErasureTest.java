@@ -324,12 +324,16 @@ class ErasureTest {
                         record -> record.value() != null && containsBytes(record.value(), "forgotten".getBytes(UTF_8)));
     }
 
-    /** A run has each key-value entry uncompressed. */
     private long countDisksWith(byte[] key) {
         return run.getFleet().machines().stream()
-                .map(machine -> machine.getDisk().device())
-                .filter(disk -> disk.listFiles().stream().anyMatch(file -> containsBytes(disk.readFile(file), key)))
+                .filter(machine -> isOnDisk(machine, key))
                 .count();
+    }
+
+    /** A run has each key-value entry uncompressed. */
+    private static boolean isOnDisk(Machine machine, byte[] key) {
+        var disk = machine.getDisk().device();
+        return disk.listFiles().stream().anyMatch(file -> containsBytes(disk.readFile(file), key));
     }
 
     private boolean isInSnapshots(byte[] key) {
@@ -442,6 +446,48 @@ class ErasureTest {
             expected.add(key + "=" + counts.merge(key, 1L, Long::sum));
         }
         assertThat(run.readValues("reports", 0)).isEqualTo(expected);
+    }
+
+    @Test
+    void totalLeavesACopyThatHasMovedAway() {
+        createPayments(
+                2,
+                Partitioner.LEARNED,
+                scenario -> scenario.workerCount() == 2
+                        && scenario.taskCount() == 1
+                        && scenario.settings().standbyCount() == 0);
+        startWorkers();
+        sendPayment(0, "forgotten", "p");
+        run.runFor(40_000);
+        byte[] key = "\bforgottenEUR".getBytes(UTF_8);
+        Machine owner = run.getFleet().listEnabled().stream()
+                .filter(machine -> isOnDisk(machine, key))
+                .findFirst()
+                .orElseThrow();
+        owner.setEnabled(false);
+        owner.crash(false);
+        var unused = run.eraseSubject("forgotten", 0);
+        run.runFor(40_000);
+        assertThat(countDisksWith(key)).isOne();
+
+        owner.setEnabled(true);
+        run.runFor(90_000);
+        assertThat(countDisksWith(key)).isZero();
+    }
+
+    @Test
+    void workerWithoutASnapshotStoreWritesTheTombstoneToThatOfTheSnapshots() {
+        createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
+        SimulatedBucket bucket = run.environment.bucket();
+        bucket.setSettings(process -> new SnapshotSettings(URI.create("s3://bucket/"), false, 5_000, 20_000));
+        startWorkers();
+        sendPayment(0, "merchant", "p");
+        run.runFor(20_000);
+        bucket.setSettings(process -> new SnapshotSettings(null, false, 5_000, 20_000));
+        run.getFleet().crashAll(false);
+
+        assertThat(run.eraseSubject("merchant", 0)).containsOnlyKeys(0);
+        assertThat(bucket.objects.keySet()).anyMatch(key -> key.contains("/erasures/"));
     }
 
     @Test

@@ -121,6 +121,21 @@ class SweepTest {
     }
 
     @Test
+    void rebuildOffsetPassesTheRecordWithTheErasedKeys() {
+        try (StoreProcess process = new StoreProcess(disk, 1)) {
+            WriteBuffer buffer = loadKeys(process, List.of(TOTALS, StoreDefinition.ERASURES));
+            buffer.getKeyValueStore(TOTALS.name()).delete(encodeKey(0));
+            buffer.getKeyValueStore(StoreDefinition.ERASURES.name()).put(new byte[1], new byte[1]);
+            long erasureOffset = log.getEndOffset();
+            commit(process, buffer);
+            for (int count = 0; count < 10 * KEY_COUNT && buffer.isPurging(); count++) {
+                commit(process, buffer);
+            }
+            assertThat(log.getRebuildOffset()).isGreaterThan(erasureOffset);
+        }
+    }
+
+    @Test
     void sweepOvertakesAppendedKeys() {
         try (StoreProcess process = new StoreProcess(disk, 1)) {
             WriteBuffer buffer = loadKeys(process, List.of(TOTALS));

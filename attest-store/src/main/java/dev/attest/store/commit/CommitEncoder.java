@@ -30,6 +30,11 @@ public final class CommitEncoder {
         intervalBytes = Math.min(maxIntervalBytes, SCHEMA_INTERVAL_BYTES);
     }
 
+    /** Gives the next commit a schema, so that no later rebuild start needs an earlier record. */
+    public void requestSchema() {
+        remainingCommitCount = 0;
+    }
+
     /** Returns an offset from which a reader can decode the next commit of {@code chain}. */
     public long getStartOffset(CommitChain chain) {
         CommitHeader.Extension reusable = findReusableSchema(chain);

@@ -222,6 +222,10 @@ final class TaskWriteBuffer implements WriteBuffer {
                     : new RebuildStart(rebuildStart.sequence(), Math.max(rebuildStart.offset(), previous.offset()));
         }
         EncodedCommitRecord record = encoder.encode(chain, progress, rebuildStart, 0, stateDigest, sections);
+        if (hasErasure) {
+            // This record's deletions have the subject's keys.
+            encoder.requestSchema();
+        }
         previousNewBytes = record.getByteCount() - sweptBytes;
         sealedHash = record.getHeader().hash();
         return record;

@@ -1,0 +1,130 @@
+package dev.attest.faults.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.backup.ErasureSteps;
+import dev.attest.faults.KnownBug;
+import dev.attest.snapshot.StoredErasure;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A failover repeats an erasure that follows the last snapshot between the same payments. */
+class FailoverErasureTest extends RegionTestBase {
+    private int paymentCount;
+    private long timestampMs;
+
+    /** All payments have one timestamp, so only offsets order them against the erasure. */
+    private ProducerRecord<byte[], byte[]> createPayment(String currency) {
+        String value =
+                "{\"payment_id\":\"p" + paymentCount++ + "\",\"amount_minor\":1,\"currency\":\"" + currency + "\"}";
+        return new ProducerRecord<>(Region.INPUT, 0, timestampMs, "acme".getBytes(UTF_8), value.getBytes(UTF_8));
+    }
+
+    private void sendPayments(Region region, int count, String currency) {
+        for (int index = 0; index < count; index++) {
+            region.getCluster().append(createPayment(currency));
+        }
+        run.runFor(5_000);
+    }
+
+    private void mirrorLastSnapshot() {
+        mirrorUpToSnapshot();
+        timestampMs = run.scheduler.getEpochMs();
+        run.bucket.setInterceptor((process, operation, key, call) -> {
+            if (operation == SimulatedBucket.Operation.PUT
+                    && !key.contains("/erasures/")
+                    && !key.endsWith(".takeover")) {
+                throw new IOException("the store accepts no snapshot");
+            }
+            call.apply();
+        });
+        run.runFor(1_000);
+    }
+
+    private void eraseMerchant() {
+        assertThat(ErasureSteps.eraseSubject(run.source.createProcess(), "acme".getBytes(UTF_8), Duration.ofMinutes(1)))
+                .hasSize(1);
+    }
+
+    private String readNextResult(String currency) {
+        run.runFor(10_000);
+        sendPayments(run.target, 1, currency);
+        var results = run.target.readRecords(Region.OUTPUT, 0);
+        return new String(results.get(results.size() - 1).value(), UTF_8);
+    }
+
+    /** The source has 3 payments, the erasure and 2 payments. The mirror has some of those records and results. */
+    @ParameterizedTest
+    @CsvSource({
+        "5, 5, EUR",
+        "0, 5, EUR",
+        "0, 5, USD",
+        "2, 5, EUR",
+        "3, 5, USD",
+        "4, 5, EUR",
+        "5, 0, EUR",
+        "5, 3, EUR",
+        "5, 4, USD"
+    })
+    void laterPaymentsKeepTheirTotal(int recordCount, int resultCount, String currency) {
+        mirrorLastSnapshot();
+        sendPayments(run.source, 3, "EUR");
+        eraseMerchant();
+        sendPayments(run.source, 2, currency);
+        run.source.stopWorkers();
+        run.mirrorTopic(Region.INPUT, recordCount);
+        run.mirrorTopic(Region.OUTPUT, resultCount);
+        run.target.isMirrorFirst = true;
+        restoreTasks();
+
+        assertThat(readNextResult(currency)).contains("\"total_minor\":3,");
+        assertThat(readNextResult("EUR"))
+                .contains(currency.equals("EUR") ? "\"total_minor\":4," : "\"total_minor\":1,");
+    }
+
+    /** Each attempt appends the mirrored results again, at other offsets. */
+    @Test
+    void interruptedCommandsKeepThePosition() throws IOException {
+        mirrorLastSnapshot();
+        for (int count = 3; count > 1; count--) {
+            sendPayments(run.source, count, "EUR");
+            eraseMerchant();
+        }
+        sendPayments(run.source, 4, "EUR");
+        run.source.stopWorkers();
+        run.mirrorTopic(Region.OUTPUT, Long.MAX_VALUE);
+        long crashPauseCount = 0;
+        while (!run.target.runRestore(/* isSourceStopped= */ true, Set.of(), crashPauseCount)) {
+            crashPauseCount += 3;
+        }
+        assertThat(readNextResult("EUR")).contains("\"total_minor\":5,");
+
+        assertThat(StoredErasure.readAll(run.bucket.connect(null), "app"))
+                .hasSize(2)
+                .allMatch(erasure -> erasure.changelogId().equals(run.target.getChangelogId()));
+    }
+
+    /** The markers make the source's offsets too high a limit for the records before the erasure. */
+    @Test
+    @KnownBug("the total of the late payment")
+    void latePaymentWithoutAMirroredResultSurvivesAfterTransactions() {
+        mirrorLastSnapshot();
+        var transaction = run.source.getCluster().beginTransaction();
+        transaction.append(createPayment("EUR"));
+        transaction.commit();
+        eraseMerchant();
+        sendPayments(run.source, 1, "EUR");
+        run.source.stopWorkers();
+        run.mirrorTopic(Region.INPUT, Long.MAX_VALUE);
+        run.target.isMirrorFirst = true;
+        restoreTasks();
+
+        assertThat(readNextResult("EUR")).as("the total of the late payment").contains("\"total_minor\":2,");
+    }
+}

@@ -1,0 +1,17 @@
+# A large erasure is deleted in pages
+
+A model tester erased a customer with 3 million entries on workers with a heap of 512 MB. The owner ran out of memory, then the standby, and both again after each restart.
+
+## Cause
+
+The scan kept every matching key on the heap, and one step staged all deletions for one commit.
+
+## Fix
+
+The scan deletes what it has found whenever that reaches 1 MiB, counted with 256 bytes for each entry, and commits follow as for input. Each such commit names the unfinished erasures and their positions in a field. Any successor, also after a rebuild or a restore, scans again before its first timer or record, even if the request is gone. Queries, `attest get` and exports refuse such a commit. The last page writes the tombstone, so a tombstone still means that the erasure has ended. A smaller erasure remains one commit without the field.
+
+The successor starts its scan at the first key, instead of a stored cursor. That costs one pass, and keeps the subject's keys out of the commit headers.
+
+Release 0.4.0 would ignore the field, so pages need feature level 5. At level 4, an erasure of up to 64 MiB by that count is one commit. A larger one stalls its task with `UPGRADE_PENDING`. Going on without it would have moved the erasure behind later records.
+
+**Tests.** `ErasurePositionTest.successorFinishesThePagesBeforeItsFirstRecord` and `erasureThatExceedsOneCommitWaitsForFeatureLevel5`.
