@@ -1,0 +1,94 @@
+package dev.attest.testkit;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.api.InputRecord;
+import dev.attest.api.Topic;
+import dev.attest.dsl.KStream;
+import dev.attest.dsl.StreamsBuilder;
+import dev.attest.dsl.TimeWindows;
+import dev.attest.faults.KnownBug;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How an input's records are spread over its partitions changes no result. */
+class SourcePartitionsTest {
+    private static final Topic<String, String> INPUT = SimulatedJob.createTopic("input");
+    private static final Topic<String, String> OUTPUT = SimulatedJob.createTopic("output");
+    private static final Topic<String, String> LATE = SimulatedJob.createTopic("late");
+
+    private final StreamsBuilder builder = new StreamsBuilder();
+
+    @Test
+    @KnownBug("late records")
+    void partitionsOfATaskAreMergedByTheirExtractedTimes() {
+        addWindows(builder.stream(INPUT, record -> Long.parseLong(record.requireValue())));
+        TestDriver driver = new TestDriver(builder.build(), 1, Map.of(INPUT.name(), 2));
+
+        driver.sendToPartition(INPUT, 0, "a", "2000", 1);
+        driver.sendToPartition(INPUT, 1, "b", "1000", 2);
+
+        assertThat(driver.readOutput(LATE)).as("late records").isEmpty();
+    }
+
+    @Test
+    @KnownBug("late records")
+    void taskDoesNotLeadAPartitionThatWasJustAdded() {
+        addWindows(builder.stream(INPUT));
+        SimulatedJob job = new SimulatedJob(builder.build(), 1);
+        job.restartWorker();
+        job.sendRecord(INPUT, 0, "a", "", 1_000);
+        job.settle();
+
+        job.cluster.addPartition(INPUT.name());
+        job.sendRecord(INPUT, 1, "b", "", 2_000);
+        job.sendRecord(INPUT, 0, "a", "", 3_000);
+
+        assertThat(job.readValues(LATE)).as("late records").isEmpty();
+    }
+
+    @Test
+    @KnownBug("counts of the key")
+    void keyThatProducersPutInTwoPartitionsGetsNoSecondState() {
+        builder.stream(INPUT)
+                .count("counts")
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
+        TestDriver driver = new TestDriver(builder.build(), 2);
+
+        IntStream.range(0, 2).forEach(partition -> driver.sendToPartition(INPUT, partition, "key", "", 1));
+
+        assertThat(driver.readOutput(OUTPUT))
+                .extracting(InputRecord::getValue)
+                .as("counts of the key")
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    @KnownBug("late records")
+    void determinismAllowsNoDelayedRecordOfAnotherProducerOfAStage() {
+        Topic<String, String> shared = SimulatedJob.createTopic("shared");
+        builder.stream(INPUT).to(shared);
+        addWindows(builder.stream(shared));
+        SimulatedJob job = new SimulatedJob(
+                builder.toApplicationBuilder().requireDeterminism(ofMillis(100)).build(), 1);
+        job.sendRecord(INPUT, 0, "a", "", 2_000);
+        job.restartWorker();
+
+        job.sendRecord(shared, 0, "b", "", 1_000);
+
+        assertThat(job.readValues(LATE)).as("late records").isEmpty();
+    }
+
+    private static void addWindows(KStream<String, String> stream) {
+        stream.windowedBy(TimeWindows.ofSizeAndGrace(ofMillis(10), ZERO))
+                .sideOutputLateData(LATE)
+                .reduce("windows", String::concat)
+                .toStream()
+                .to(OUTPUT);
+    }
+}
