@@ -12,6 +12,7 @@
 
 **Fix.**
 - Every lookup of offsets, timestamps, leader epochs and producers is confirmed. The two exceptions have `Reported` in their names, and serve probes, lags and reads between two confirmed epochs. A follower that knows a later epoch names the successor, so the lookup continues there without new metadata.
+- Imports, exports, cut-overs and an operator's dead letter took their offsets from Kafka's own clients. They now use these lookups.
 - A cursor reports a lost position only from a confirmed leader. One without records has its leader confirmed periodically, and a command's cursor before its first fetch.
 - A client that keeps demanding metadata replaces its sources one by one.
 - A writer looks its coordinator up again every 2 s while it gets that error.

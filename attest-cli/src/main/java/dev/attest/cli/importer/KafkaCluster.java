@@ -5,6 +5,7 @@ import dev.attest.config.AttestConfig;
 import dev.attest.config.KafkaScope;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.log.Log;
+import dev.attest.log.LogException;
 import dev.attest.log.OffsetRange;
 import dev.attest.log.Topics;
 import dev.attest.log.kafka.KafkaLog;
@@ -22,13 +23,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.MemberToRemove;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TopicListing;
@@ -37,10 +39,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -57,6 +59,7 @@ public class KafkaCluster implements Cluster, AutoCloseable {
     private final Admin admin;
     private final Duration timeout;
     private @Nullable KafkaConsumer<byte[], byte[]> consumer;
+    private @Nullable Log offsetLog;
 
     /** Returns once a broker has answered. */
     public KafkaCluster(ConnectionOptions connection) {
@@ -156,25 +159,42 @@ public class KafkaCluster implements Cluster, AutoCloseable {
 
     @Override
     public long[] fetchOffsets(List<TopicPartition> partitions, Bound bound) {
-        return listOffsets(
-                partitions,
-                bound == Bound.LOG_START ? OffsetSpec.earliest() : OffsetSpec.latest(),
-                bound == Bound.STABLE_OFFSET ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED);
+        Log log = getOffsetLog();
+        return listOffsets(partitions, partition -> switch (bound) {
+            case LOG_START -> log.getOffsets(partition).thenApply(OffsetRange::start);
+            case STABLE_OFFSET -> log.getStableOffset(partition);
+            case HIGH_WATERMARK -> log.getHighWatermark(partition);
+        });
     }
 
     @Override
     public long[] fetchOffsetsAtTime(List<TopicPartition> partitions, long timestampMs) {
-        return listOffsets(partitions, OffsetSpec.forTimestamp(timestampMs), IsolationLevel.READ_UNCOMMITTED);
+        Log log = getOffsetLog();
+        return listOffsets(
+                partitions,
+                partition -> log.findOffsetForTime(partition, timestampMs).thenApply(offset -> offset.orElse(-1)));
     }
 
-    private long[] listOffsets(List<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation) {
-        var result = admin.listOffsets(
-                partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> spec)),
-                new ListOffsetsOptions(isolation));
-        return partitions.stream()
-                .mapToLong(partition -> ClusterAdmin.getResult(result.partitionResult(partition))
-                        .offset())
-                .toArray();
+    /** Throws Kafka's own exception for a missing ACL, as the other methods do. */
+    private static long[] listOffsets(
+            List<TopicPartition> partitions, Function<TopicPartition, CompletableFuture<Long>> lookup) {
+        List<CompletableFuture<Long>> offsets = partitions.stream().map(lookup).toList();
+        try {
+            return offsets.stream().mapToLong(CompletableFuture::join).toArray();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof LogException failure) {
+                throw failure.getCause() instanceof AuthorizationException denial ? denial : failure;
+            }
+            throw e;
+        }
+    }
+
+    /** An admin client would accept the offsets of a deposed leader. */
+    private synchronized Log getOffsetLog() {
+        if (offsetLog == null) {
+            offsetLog = openLog(getApplicationId());
+        }
+        return offsetLog;
     }
 
     /** A worker's reader would report neither a record's timestamp type nor, at once, a missing ACL. */
@@ -315,6 +335,9 @@ public class KafkaCluster implements Cluster, AutoCloseable {
     @Override
     public synchronized void close() {
         try (admin) {
+            if (offsetLog != null) {
+                offsetLog.close();
+            }
             if (consumer != null) {
                 consumer.close();
             }

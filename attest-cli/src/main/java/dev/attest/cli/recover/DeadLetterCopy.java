@@ -41,7 +41,8 @@ final class DeadLetterCopy {
         settings.putAll(Map.of("acks", "all", "enable.idempotence", true, "transactional.id", transactionalId));
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
             producer.initTransactions();
-            if (listCopyOffsets(connection, request).stream().anyMatch(offset -> isCommitted(log, target, offset))) {
+            if (listCopyOffsets(connection, log, request).stream()
+                    .anyMatch(offset -> isCommitted(log, target, offset))) {
                 return;
             }
             DeadLetters.writeCopy(
@@ -66,7 +67,7 @@ final class DeadLetterCopy {
     }
 
     /** Includes aborted copies, because another producer's open transaction would hide a committed one. */
-    private static List<Long> listCopyOffsets(ConnectionOptions connection, PendingDeadLetter request) {
+    private static List<Long> listCopyOffsets(ConnectionOptions connection, Log log, PendingDeadLetter request) {
         Map<String, Object> settings = connection.getClientProperties(KafkaScope.CONSUMER);
         settings.putAll(Map.of(
                 "isolation.level",
@@ -80,7 +81,7 @@ final class DeadLetterCopy {
         try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             consumer.assign(List.of(target));
             consumer.seek(target, request.targetOffset());
-            long endOffset = consumer.endOffsets(List.of(target)).getOrDefault(target, 0L);
+            long endOffset = log.getHighWatermark(target).join();
             new BlockingScheduling().waitUntil("the end of " + target, () -> {
                 for (ConsumerRecord<byte[], byte[]> copy : consumer.poll(Duration.ofMillis(100))) {
                     if (DeadLetters.isCopyOf(copy, request.decision().record())) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.attest.cli.common.ConnectionOptions;
+import dev.attest.cli.importer.KafkaCluster;
 import dev.attest.config.AttestConfig;
 import dev.attest.harness.cluster.BrokerOptions;
 import dev.attest.harness.cluster.LocalCluster;
@@ -13,6 +15,7 @@ import dev.attest.log.OffsetRange;
 import dev.attest.log.PositionLostException;
 import dev.attest.log.TransactionWriter;
 import dev.attest.log.kafka.KafkaLog;
+import dev.attest.migration.Cluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** A broker has lost its controller, and goes on answering as the leader or the coordinator. */
 class StaleBrokerIT {
@@ -69,6 +73,18 @@ class StaleBrokerIT {
 
         try (Log log = openLog(/* isTool= */ true)) {
             assertThat(fixture.waitFor(log.getOffsets(input))).isEqualTo(new OffsetRange(0, 2));
+        }
+    }
+
+    @Test
+    void cutoverGetsTheOffsetsOfTheSuccessor() {
+        deposeInputLeader();
+        ConnectionOptions connection = CommandLine.populateCommand(
+                new ConnectionOptions(), "--bootstrap-server", "127.0.0.1:" + cluster.bootstrapPort);
+
+        try (KafkaCluster commandCluster = new KafkaCluster(connection)) {
+            assertThat(commandCluster.fetchOffsets(List.of(input), Cluster.Bound.STABLE_OFFSET))
+                    .containsExactly(2);
         }
     }
 
