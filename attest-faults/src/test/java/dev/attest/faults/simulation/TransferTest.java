@@ -320,7 +320,8 @@ class TransferTest extends LoadedFleetTestBase {
 
     @Test
     void stoppingOwnerWaitsForATransferThatOutlastsItsTimeout() {
-        taskCount = 2;
+        // Only a whole chunk counts as progress. With fewer tasks, one file can take longer than the timeout by itself.
+        taskCount = 4;
         startSource();
         producer.stop();
         // The last checkpoints and merges end, so that each transfer has the bytes that the copies report.
