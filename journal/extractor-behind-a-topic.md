@@ -6,6 +6,6 @@
 
 **Fix.** `build()` refuses windows and joins behind that extractor, and names the form that works: extract the time in the stream that writes the topic. Treating the topic as a source does not help, because its floors would follow the first source's time whenever it is empty.
 
-**Test.** `StreamsBuilderTest.windowsFollowAnExtractorOfAWrittenTopic`.
+**Test.** `StreamsBuilderTest.windowsFollowAnExtractorOfAWrittenTopic`. The tester's script gives no verdict at the refusal. A copy with the named form counted 3,600 of 3,600.
 
 **Cost.** Such a program must change before its upgrade.

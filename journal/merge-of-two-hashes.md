@@ -6,6 +6,8 @@
 
 **Fix.** Such a merged stream is not partitioned, so the next stateful step adds a stage. A halt at the first key that contradicts murmur2 would cost nothing, but gives no result.
 
+**Limit.** A topic that the job writes and reads counts as a source, so its merge with another source still needs `repartition` unless that producer uses murmur2.
+
 **Test.** `ChainedStepsTest.mergeOfASourceAndAStageGivesAKeyOneState`.
 
 **Cost.** Such a job gains a stage at the upgrade, also if its producer uses murmur2.

@@ -6,4 +6,4 @@
 
 **Fix.** A record waits for lookups at most once: `LookupGate` is reset when the record leaves the queue, not before each call.
 
-**Test.** `StoreFailureTest.retryOfABadRecordStartsNoSecondWaitForASlowDisk`.
+**Test.** `StoreFailureTest.retryOfABadRecordStartsNoSecondWaitForASlowDisk`. With reads of 20 ms, the tester's script gives no verdict: the task advances steadily, but its 5,001 bad records take longer than the script's 60 s. A copy with a longer timeout passed after 102 s. With 2 ms it passes unchanged, in 12 s.

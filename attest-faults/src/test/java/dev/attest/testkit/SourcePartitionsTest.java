@@ -1,10 +1,12 @@
 package dev.attest.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.api.InputRecord;
+import dev.attest.api.Partitioner;
 import dev.attest.api.Topic;
 import dev.attest.dsl.KStream;
 import dev.attest.dsl.StreamsBuilder;
@@ -82,6 +84,30 @@ class SourcePartitionsTest {
         job.sendRecord(shared, 0, "b", "", 1_000);
 
         assertThat(job.readValues(LATE)).as("late records").isEmpty();
+    }
+
+    @Test
+    @KnownBug("counts of the key")
+    void mergeOfASourceAndAWrittenTopicGivesAKeyOneState() {
+        Topic<String, String> middle = SimulatedJob.createTopic("middle");
+        Topic<String, String> other = SimulatedJob.createTopic("other");
+        builder.stream(INPUT).to(middle);
+        builder.stream(other)
+                .merge(builder.stream(middle))
+                .count("counts")
+                .toStream()
+                .mapValues(String::valueOf)
+                .to(OUTPUT);
+        TestDriver driver = new TestDriver(builder.build(), 2);
+
+        int otherTask = 1 - Partitioner.MURMUR2.selectPartition("key".getBytes(UTF_8), 2);
+        driver.sendToPartition(INPUT, otherTask, "key", "", 1);
+        driver.sendToPartition(other, otherTask, "key", "", 1);
+
+        assertThat(driver.readOutput(OUTPUT))
+                .extracting(InputRecord::getValue)
+                .as("counts of the key")
+                .doesNotHaveDuplicates();
     }
 
     private static void addWindows(KStream<String, String> stream) {
