@@ -24,7 +24,7 @@ final class ReplacementCheck {
                     policy.mayRepeat(),
                     prefix
                             + "had imports that this one lacks, or erasures, or has lost its record of them. 'attest reset' has deleted"
-                            + " them. Pass --repeat-results, and repeat those imports and erasures");
+                            + " them. Pass --repeat-results, import the rows again, and repeat the erasures");
         }
         if (log.hasNote(partition, HaltNote.OTHER_OUTPUT) && !policy.isMatchConfirmed()) {
             log.addLoss(
