@@ -42,6 +42,8 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = "Checks that every committed input has exactly one result, in order, with the right totals.")
 public final class CheckCommand implements Callable<Integer> {
+    private static final int MAX_CHECK_COUNT = 3;
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
@@ -104,8 +106,36 @@ public final class CheckCommand implements Callable<Integer> {
     @Mixin
     WorkloadOptions importedWorkload = new WorkloadOptions();
 
+    private @Nullable RecordedGenerations generations;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        CheckReport report = runCheck(followDuration);
+        for (int count = 1; !report.isValid() && hasMissedErasure(); count++) {
+            if (count == MAX_CHECK_COUNT) {
+                System.out.println("Erasures keep running, and can make right totals look wrong. Check again without them.");
+                break;
+            }
+            System.out.println("An erasure has run during the check. Checking again.");
+            report = runCheck(/* duration= */ null);
+        }
+        System.out.println(report);
+        return report.isValid() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+    }
+
+    private boolean hasMissedErasure() {
+        return generations != null
+                && generations.isOutdated(readControl(Topics.createInternal(connection.createConfig().getApplicationId())));
+    }
+
+    private ControlView readControl(Topics topics) {
+        try (Log log = KafkaLog.connect(connection.createConfig(), topics.applicationId())) {
+            return ControlReader.readToEnd(log, topics.getControl(), new BlockingScheduling());
+        }
+    }
+
+    /** Checks the history, and then follows the topics for {@code duration} unless that is null. */
+    private CheckReport runCheck(@Nullable Duration duration) throws IOException, InterruptedException {
         CheckSettings settings = createSettings();
         try (Admin admin = connection.connectAdmin()) {
             Topics topics = Topics.createInternal(connection.createConfig().getApplicationId());
@@ -129,16 +159,15 @@ public final class CheckCommand implements Callable<Integer> {
         }
         try (Checker checker = Checker.start(settings)) {
             CheckReport report =
-                    followDuration == null ? checker.checkAllInputs(idleTimeout) : checker.checkHistory(idleTimeout);
-            if (followDuration != null) {
+                    duration == null ? checker.checkAllInputs(idleTimeout) : checker.checkHistory(idleTimeout);
+            if (duration != null) {
                 WaitRecorder waits = checker.startRecordingWaits(origin);
                 System.out.println("History checked; measuring waits.");
-                Thread.sleep(followDuration.toMillis());
+                Thread.sleep(duration.toMillis());
                 report = checker.checkAllInputs(idleTimeout);
                 reportWaits(waits);
             }
-            System.out.println(report);
-            return report.isValid() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+            return report;
         }
     }
 
@@ -152,18 +181,15 @@ public final class CheckCommand implements Callable<Integer> {
 
     /** Gives {@code settings} the start position and the erasures of the application, and returns its formats. */
     private InputFormats applyControlTopic(Topics topics, int taskCount, CheckSettings settings) {
-        BlockingScheduling scheduling = new BlockingScheduling();
-        try (Log log = KafkaLog.connect(connection.createConfig(), topics.applicationId())) {
-            ControlView control = ControlReader.readToEnd(log, topics.getControl(), scheduling);
+        ControlView control = readControl(topics);
             Agreement agreement = control.getAgreement();
             if (agreement == null || !agreement.getDefinition().isInput(job.inputTopic)) {
                 return InputFormats.PLAIN;
             }
-            var generations = new RecordedGenerations(control, topics.applicationId(), job.inputTopic, taskCount);
+            generations = new RecordedGenerations(control, topics.applicationId(), job.inputTopic, taskCount);
             settings.setGenerations(generations).setFirstOffsets(generations.getStartOffsets());
             return InputFormats.fromSettings(
                     agreement.getDefinition().settings().byName());
-        }
     }
 
     private CheckSettings createSettings() {

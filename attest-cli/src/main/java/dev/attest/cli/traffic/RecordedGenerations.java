@@ -2,6 +2,7 @@ package dev.attest.cli.traffic;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlView;
+import dev.attest.control.Erasures;
 import dev.attest.harness.check.TotalGenerations;
 import dev.attest.log.InputNames;
 import dev.attest.log.OffsetRange;
@@ -47,6 +48,17 @@ final class RecordedGenerations implements TotalGenerations {
                 .collect(Collectors.toMap(
                         partition -> partition,
                         partition -> lookbacks.get(partition).end()));
+    }
+
+    /** Returns whether {@code later} shows an erasure that these generations can lack. A task publishes one after its commit. */
+    boolean isOutdated(ControlView later) {
+        Erasures erasures = later.getErasures();
+        return IntStream.range(0, taskCount)
+                .anyMatch(task -> erasures.getTombstones(task).size()
+                                != tombstonesByTask.getOrDefault(task, Map.of()).values().stream()
+                                        .mapToInt(List::size)
+                                        .sum()
+                        || erasures.listRequests().stream().anyMatch(request -> !erasures.isReported(task, request.id())));
     }
 
     @Override

@@ -23,6 +23,7 @@ import dev.attest.worker.Worker;
 import dev.attest.worker.WorkerEnvironment;
 import dev.attest.worker.WorkerStatus;
 import java.util.ArrayList;
+import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -178,6 +179,13 @@ final class WorkerProcess {
         return worker == null || pauseCount > 0
                 ? new CompletableFuture<>()
                 : worker.runQuery(queryName, key, partition);
+    }
+
+    /** Gives the progress of the commit that a read of the task's state sees. */
+    CompletableFuture<InputProgress> readProgress(int partition) {
+        return worker == null
+                ? new CompletableFuture<>()
+                : worker.readCommitted(partition, (state, commit) -> commit.header().progress());
     }
 
     CompletableFuture<Set<Integer>> eraseSubject(byte[] subject) {

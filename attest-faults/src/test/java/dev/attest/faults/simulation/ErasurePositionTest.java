@@ -22,6 +22,7 @@ import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.Stall;
 import dev.attest.store.FeatureLevel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -242,6 +243,25 @@ class ErasurePositionTest {
                 "the tombstone",
                 () -> !run.readControl().getErasures().getTombstones(0).isEmpty());
         assertThat(hasPartialCommit()).isFalse();
+    }
+
+    @Test
+    void noReadSeesAPartOfThePages() {
+        createRun(1);
+        startWorkers();
+        IntStream.range(0, 30).forEach(index -> sendRecord(0, "ann", 500));
+        waitForReports();
+        var erasure = run.getFleet().listProcesses().get(0).eraseSubject("ann".getBytes(UTF_8));
+        List<CompletableFuture<String>> reads = new ArrayList<>();
+        while (!erasure.isDone()) {
+            run.getFleet().listProcesses().forEach(worker -> reads.add(worker.readProgress(0)
+                    .handle((progress, failure) -> failure != null ? failure.getMessage() : "partial: " + PartialErasures.isPending(progress))));
+            run.runFor(10);
+        }
+
+        assertThat(reads.stream().map(read -> read.getNow("pending")))
+                .doesNotContain("partial: true")
+                .anyMatch(answer -> answer.contains("the task applies an erasure"));
     }
 
     @Test

@@ -42,6 +42,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.attest.faults.KnownBug;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -259,6 +261,100 @@ class ErasureTest {
                 .satisfiesExactly(
                         erased -> assertThat(erased).contains("\"total_minor\":100,"),
                         other -> assertThat(other).contains("\"total_minor\":5100,"));
+    }
+
+    @Test
+    void importedTotalOfAnErasedMerchantIsRefusedWithoutItsName() {
+        TestDriver driver = new TestDriver(Payments.createApplication(
+                PaymentSender.INPUT, PaymentSender.OUTPUT, PaymentSender.WINDOW, Partitioner.ANY));
+        byte[] merchant = "forgotten".getBytes(UTF_8);
+        ImportBatch batch = new ImportBatch();
+        batch.addTotal(merchant, "EUR".getBytes(UTF_8), new Total(5_000, 7));
+        driver.send(Payments.IMPORTS, null, batch.toByteArray(), Workload.START_TIME_MS);
+        assertThat(driver.eraseSubject(merchant)).containsExactly(0);
+        driver.send(Payments.IMPORTS, null, batch.toByteArray(), Workload.START_TIME_MS);
+
+        assertThat(driver.readCommitted(0, Payments::readImportLedger).refusal())
+                .contains("erased merchant")
+                .doesNotContain("forgotten");
+    }
+
+    @Test
+    @KnownBug("the total in the changelog")
+    void totalLeavesTheChangelogOfAnIdlePaymentsTask() {
+        createPayments(
+                2,
+                Partitioner.LEARNED,
+                scenario -> scenario.taskCount() == 1 && scenario.settings().truncationDelayMs() == 5_000);
+        startWorkers();
+        sendPayment(0, "forgotten", "p");
+        assertThat(run.eraseSubject("forgotten", 0)).containsOnlyKeys(0);
+        run.runFor(3 * PaymentSender.WINDOW.toMillis());
+
+        assertThat(run.readRecords(run.environment.getTopics().getChangelog(), 0))
+                .as("the total in the changelog")
+                .noneMatch(record -> record.value() != null && containsBytes(record.value(), "forgotten".getBytes(UTF_8)));
+    }
+
+    @Test
+    @KnownBug("a hash that anyone can compute")
+    void tombstoneDoesNotConfirmAGuessedSubject() {
+        createPayments(1, Partitioner.LEARNED, scenario -> scenario.taskCount() == 1);
+        startWorkers();
+        sendPayment(0, "forgotten", "p");
+
+        assertThat(run.eraseSubject("forgotten", 0).get(0).subjectHash())
+                .as("a hash that anyone can compute")
+                .isNotEqualTo(Erasure.hashSubject(Workload.APPLICATION_ID, "forgotten".getBytes(UTF_8)));
+    }
+
+    @Test
+    @KnownBug("keys that the paused task has read")
+    void erasureReadsOnlyTheKeysOfItsSubject() {
+        AtomicInteger readCount = new AtomicInteger();
+        TestDriver driver = new TestDriver(Application.builder()
+                .addStore(COUNTS)
+                .addInput(EVENTS, task -> record -> task.getKeyValueStore(COUNTS).put(record.getKey(), 1L))
+                .addErasure(COUNTS, key -> {
+                    readCount.incrementAndGet();
+                    return key.getBytes(UTF_8);
+                })
+                .build());
+        IntStream.range(0, 100).forEach(index -> driver.send(EVENTS, "user-" + index, "login", Workload.START_TIME_MS));
+        assertThat(driver.eraseSubject("user-1".getBytes(UTF_8))).containsExactly(0);
+
+        assertThat(readCount.get()).as("keys that the paused task has read").isLessThan(100);
+    }
+
+    private static Application createVersion(boolean hasNotes) {
+        KeyValueSpec<String, String> notes = KeyValueSpec.of("notes", Serdes.String(), Serdes.String());
+        ApplicationBuilder builder = Application.builder()
+                .addOutput(REPORTS, Partitioning.SAME_AS_INPUT)
+                .addStore(COUNTS)
+                .addErasure(COUNTS, key -> key.getBytes(UTF_8))
+                .addInput(EVENTS, task -> record -> {
+                    task.getKeyValueStore(COUNTS).put(record.getKey(), 1L);
+                    if (hasNotes) {
+                        task.getOutput(REPORTS).emit(record.getKey(), "noted");
+                        task.getKeyValueStore(notes).put(record.getKey(), record.getValue());
+                    }
+                });
+        return (hasNotes ? builder.addStore(notes).addErasure(notes, key -> key.getBytes(UTF_8)) : builder).build();
+    }
+
+    @Test
+    @KnownBug("disks with the note")
+    void erasureCoversAStoreThatARollbackHasRemoved() {
+        run = new ChangingJobRun(1, createVersion(false), scenario -> scenario.taskCount() == 1);
+        startWorkers();
+        run.deploy(createVersion(true), () -> run.runFor(5_000));
+        run.sendRecord("events", 0, Workload.START_TIME_MS, "ann", "secret");
+        run.waitUntil("the first report", () -> run.readValues("reports", 0).size() == 1);
+        run.deploy(createVersion(false), () -> run.runFor(5_000));
+        assertThat(run.eraseSubject("ann", 0)).containsOnlyKeys(0);
+        run.runFor(90_000);
+
+        assertThat(countDisksWith("secret".getBytes(UTF_8))).as("disks with the note").isZero();
     }
 
     /** The merchant has its IDs in a task to which the partitioner that is named later does not send it. A retry would be accepted elsewhere. */
