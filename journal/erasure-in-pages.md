@@ -14,4 +14,15 @@ The successor starts its scan at the first key, instead of a stored cursor. That
 
 Release 0.4.0 would ignore the field, so pages need feature level 5. At level 4, an erasure of up to 64 MiB by that count is one commit. A larger one stalls its task with `UPGRADE_PENDING`. Going on without it would have moved the erasure behind later records.
 
-**Tests.** `ErasurePositionTest.successorFinishesThePagesBeforeItsFirstRecord` and `erasureThatExceedsOneCommitWaitsForFeatureLevel5`.
+## The pause
+
+One task had 10 million entries of one customer, 521 MB on disk. The worker had a heap of 512 MB, and shared three cores with the broker and a build. Each time includes the start of the command.
+
+| Erasure | Time |
+| --- | --- |
+| Of an unknown subject, which only scans | 9 s |
+| Of all 10 million entries | 49 s |
+
+At that rate a task with 5 GB of such entries pauses for about 90 s; that size was not run. The scan hashes every key because a tombstone has only the subject's hash. An index by hash would add a write to every new key, and was not built.
+
+**Tests.** `ErasurePositionTest.successorFinishesThePagesBeforeItsFirstRecord`, `noReadSeesAPartOfThePages` and `erasureThatExceedsOneCommitWaitsForFeatureLevel5`.

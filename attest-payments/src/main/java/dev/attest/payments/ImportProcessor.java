@@ -177,8 +177,9 @@ final class ImportProcessor implements Processor<byte[], byte[]>, ImportBatch.Vi
     public void visitTotal(byte[] merchant, byte[] currency, Total opening) {
         if (task.isErased(merchant)) {
             // The ledger is part of the state, so it must not name the merchant.
-            recordRefusal("a total of an erased merchant was not applied, because it could undo the erasure. Remove the rows of"
-                    + " erased merchants, and run the import again. Send a new opening balance as a payment");
+            recordRefusal(
+                    "a total of an erased merchant was not applied, because it could undo the erasure. Remove the rows of"
+                            + " erased merchants, and run the import again. Send a new opening balance as a payment");
             return;
         }
         byte[] key = TotalKeys.encodeKey(merchant, currency);

@@ -187,8 +187,7 @@ final class ActiveTask implements Participant {
                                         watermarks)));
         producerIds = new ProducerIdPublisher(
                 changelog.partition(), context.monitor().getChangelog().id(), context.ownership());
-        erasures = new TaskErasures(
-                changelog.partition(), progress, store.readCommitted(), execution.getErasures(), context, host);
+        erasures = new TaskErasures(changelog.partition(), progress, store, execution.getErasures(), context, host);
         committedCounts = RecordCounts.fromProgress(progress);
         failures.prepareExecution(progress);
         execution.setFailurePolicy(failures);
@@ -243,7 +242,7 @@ final class ActiveTask implements Participant {
     boolean processInput() {
         checkStore();
         audit.advanceRounds(store.getLastCommit(), chainMonitor.getCheckedEpoch());
-        if (growth.isRewriteDue() || snapshots.needsRewrite()) {
+        if (growth.isRewriteDue() || snapshots.needsRewrite() || erasures.needsRewrite()) {
             repair.requestRewrite();
         }
         if (repair.pollTruncation()) {

@@ -15,7 +15,6 @@ import dev.attest.store.CommitField;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
 import dev.attest.store.SnapshotCatalog;
-import dev.attest.store.StateReader;
 import dev.attest.store.StoreDefinition;
 import dev.attest.store.TaskStore;
 import java.net.URI;
@@ -41,7 +40,9 @@ final class TaskErasures {
     private static final int MAX_PUBLICATION_COUNT = 64;
 
     private final int partition;
+    private final TaskStore store;
     private final ErasureQueue queue;
+    private final ErasureRewrite rewrite;
     private final WorkerContext context;
     private final TaskHost host;
     private final ControlView control;
@@ -69,12 +70,14 @@ final class TaskErasures {
     TaskErasures(
             int partition,
             InputProgress progress,
-            StateReader state,
+            TaskStore store,
             ErasureQueue queue,
             WorkerContext context,
             TaskHost host) {
         this.partition = partition;
+        this.store = store;
         this.queue = queue;
+        rewrite = new ErasureRewrite(context.settings().truncationDelayMs(), host.getNowMs());
         this.context = context;
         this.host = host;
         control = context.ownership().control();
@@ -87,7 +90,7 @@ final class TaskErasures {
         sealed = applied == null ? List.of() : applied.outcomes();
         committed = sealed;
         lostTombstones = context.program().supportsErasure()
-                ? ErasureTombstones.listTombstones(state).stream()
+                ? ErasureTombstones.listTombstones(store.readCommitted()).stream()
                         .filter(tombstone ->
                                 !control.getErasures().getTombstones(partition).containsKey(tombstone.id())
                                         && sealed.stream()
@@ -205,8 +208,14 @@ final class TaskErasures {
 
     /** Returns {@code progress} with the fields of the next commit. It follows {@link dev.attest.program.Execution#drain}. */
     InputProgress saveField(InputProgress drained) {
-        InputProgress progress = queue.saveField(drained);
         List<ErasureQueue.Outcome> staged = queue.drainOutcomes();
+        InputProgress progress = ErasureRewrite.saveAttribute(
+                queue.saveField(drained),
+                store.getLastCommit(),
+                !staged.isEmpty()
+                        && staged.stream()
+                                .anyMatch(outcome ->
+                                        outcome.tombstone().isPresent() || knownTombstones.contains(outcome.id())));
         if (!staged.isEmpty() || !sealed.isEmpty()) {
             Set<UUID> stagedIds = staged.stream().map(ErasureQueue.Outcome::id).collect(Collectors.toSet());
             staged.forEach(outcome -> outcome.tombstone().ifPresent(tombstone -> unstoredIds.add(tombstone.id())));
@@ -229,6 +238,11 @@ final class TaskErasures {
         return erasures.hasRequest(outcome.id())
                 || !isPublished(outcome, erasures)
                 || control.getTask(partition).claims().size() != 1;
+    }
+
+    /** See {@link ErasureRewrite}. */
+    boolean needsRewrite() {
+        return rewrite.isDue(store.getLastCommit(), host.getNowMs());
     }
 
     /** Follows the confirmation of the last sealed commit. */

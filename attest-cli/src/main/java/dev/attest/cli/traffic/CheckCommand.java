@@ -113,7 +113,8 @@ public final class CheckCommand implements Callable<Integer> {
         CheckReport report = runCheck(followDuration);
         for (int count = 1; !report.isValid() && hasMissedErasure(); count++) {
             if (count == MAX_CHECK_COUNT) {
-                System.out.println("Erasures keep running, and can make right totals look wrong. Check again without them.");
+                System.out.println(
+                        "Erasures keep running, and can make right totals look wrong. Check again without them.");
                 break;
             }
             System.out.println("An erasure has run during the check. Checking again.");
@@ -125,7 +126,8 @@ public final class CheckCommand implements Callable<Integer> {
 
     private boolean hasMissedErasure() {
         return generations != null
-                && generations.isOutdated(readControl(Topics.createInternal(connection.createConfig().getApplicationId())));
+                && generations.isOutdated(readControl(
+                        Topics.createInternal(connection.createConfig().getApplicationId())));
     }
 
     private ControlView readControl(Topics topics) {
@@ -182,14 +184,13 @@ public final class CheckCommand implements Callable<Integer> {
     /** Gives {@code settings} the start position and the erasures of the application, and returns its formats. */
     private InputFormats applyControlTopic(Topics topics, int taskCount, CheckSettings settings) {
         ControlView control = readControl(topics);
-            Agreement agreement = control.getAgreement();
-            if (agreement == null || !agreement.getDefinition().isInput(job.inputTopic)) {
-                return InputFormats.PLAIN;
-            }
-            generations = new RecordedGenerations(control, topics.applicationId(), job.inputTopic, taskCount);
-            settings.setGenerations(generations).setFirstOffsets(generations.getStartOffsets());
-            return InputFormats.fromSettings(
-                    agreement.getDefinition().settings().byName());
+        Agreement agreement = control.getAgreement();
+        if (agreement == null || !agreement.getDefinition().isInput(job.inputTopic)) {
+            return InputFormats.PLAIN;
+        }
+        generations = new RecordedGenerations(control, topics.applicationId(), job.inputTopic, taskCount);
+        settings.setGenerations(generations).setFirstOffsets(generations.getStartOffsets());
+        return InputFormats.fromSettings(agreement.getDefinition().settings().byName());
     }
 
     private CheckSettings createSettings() {

@@ -58,7 +58,8 @@ final class RecordedGenerations implements TotalGenerations {
                                 != tombstonesByTask.getOrDefault(task, Map.of()).values().stream()
                                         .mapToInt(List::size)
                                         .sum()
-                        || erasures.listRequests().stream().anyMatch(request -> !erasures.isReported(task, request.id())));
+                        || erasures.listRequests().stream()
+                                .anyMatch(request -> !erasures.isReported(task, request.id())));
     }
 
     @Override

@@ -21,7 +21,11 @@ class RecordedGenerationsTest {
         control.apply(
                 new Cursor.Batch(
                         List.of(new ConsumerRecord<>(
-                                "control", 0, offset, ControlCodec.encodeKey(record), ControlCodec.encodeValue(record))),
+                                "control",
+                                0,
+                                offset,
+                                ControlCodec.encodeKey(record),
+                                ControlCodec.encodeValue(record))),
                         new InputPosition(offset + 1, -1)),
                 changed -> {});
     }

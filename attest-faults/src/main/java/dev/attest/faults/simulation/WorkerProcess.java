@@ -10,6 +10,7 @@ import dev.attest.runtime.Loop;
 import dev.attest.runtime.TransferSettings;
 import dev.attest.runtime.WorkerSettings;
 import dev.attest.snapshot.SnapshotService;
+import dev.attest.store.InputProgress;
 import dev.attest.store.StateDirectory;
 import dev.attest.store.engine.StateDirectories;
 import dev.attest.store.error.StoreException;
@@ -23,7 +24,6 @@ import dev.attest.worker.Worker;
 import dev.attest.worker.WorkerEnvironment;
 import dev.attest.worker.WorkerStatus;
 import java.util.ArrayList;
-import dev.attest.store.InputProgress;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -185,7 +185,8 @@ final class WorkerProcess {
     CompletableFuture<InputProgress> readProgress(int partition) {
         return worker == null
                 ? new CompletableFuture<>()
-                : worker.readCommitted(partition, (state, commit) -> commit.header().progress());
+                : worker.readCommitted(
+                        partition, (state, commit) -> commit.header().progress());
     }
 
     CompletableFuture<Set<Integer>> eraseSubject(byte[] subject) {

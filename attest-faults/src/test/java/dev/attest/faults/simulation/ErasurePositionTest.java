@@ -254,8 +254,12 @@ class ErasurePositionTest {
         var erasure = run.getFleet().listProcesses().get(0).eraseSubject("ann".getBytes(UTF_8));
         List<CompletableFuture<String>> reads = new ArrayList<>();
         while (!erasure.isDone()) {
-            run.getFleet().listProcesses().forEach(worker -> reads.add(worker.readProgress(0)
-                    .handle((progress, failure) -> failure != null ? failure.getMessage() : "partial: " + PartialErasures.isPending(progress))));
+            run.getFleet()
+                    .listProcesses()
+                    .forEach(worker -> reads.add(worker.readProgress(0)
+                            .handle((progress, failure) -> failure != null
+                                    ? failure.getMessage()
+                                    : "partial: " + PartialErasures.isPending(progress))));
             run.runFor(10);
         }
 

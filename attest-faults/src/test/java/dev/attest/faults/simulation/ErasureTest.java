@@ -19,6 +19,7 @@ import dev.attest.api.WindowSpec;
 import dev.attest.backup.ErasureSteps;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.TotalsOracle.Payment;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
@@ -43,7 +44,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import dev.attest.faults.KnownBug;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -279,9 +279,7 @@ class ErasureTest {
                 .doesNotContain("forgotten");
     }
 
-    @Test
-    @KnownBug("the total in the changelog")
-    void totalLeavesTheChangelogOfAnIdlePaymentsTask() {
+    private void eraseInAnIdlePaymentsTask() {
         createPayments(
                 2,
                 Partitioner.LEARNED,
@@ -289,11 +287,36 @@ class ErasureTest {
         startWorkers();
         sendPayment(0, "forgotten", "p");
         assertThat(run.eraseSubject("forgotten", 0)).containsOnlyKeys(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void totalLeavesTheChangelogOfAnIdlePaymentsTask(boolean restarts) {
+        eraseInAnIdlePaymentsTask();
+        if (restarts) {
+            run.getFleet().crashAll(true);
+        }
+        run.runFor(60_000);
+        assertThat(isInChangelog("\bforgottenEUR".getBytes(UTF_8))).isFalse();
+
+        String changelog = run.environment.getTopics().getChangelog();
+        long endOffset = run.getEndOffset(changelog, 0);
+        run.runFor(30_000);
+        assertThat(run.getEndOffset(changelog, 0))
+                .as("the end without a further rewrite")
+                .isEqualTo(endOffset);
+    }
+
+    @Test
+    @KnownBug("the payment ID in the changelog")
+    void paymentIdLeavesTheChangelogOfAnIdlePaymentsTask() {
+        eraseInAnIdlePaymentsTask();
         run.runFor(3 * PaymentSender.WINDOW.toMillis());
 
         assertThat(run.readRecords(run.environment.getTopics().getChangelog(), 0))
-                .as("the total in the changelog")
-                .noneMatch(record -> record.value() != null && containsBytes(record.value(), "forgotten".getBytes(UTF_8)));
+                .as("the payment ID in the changelog")
+                .noneMatch(
+                        record -> record.value() != null && containsBytes(record.value(), "forgotten".getBytes(UTF_8)));
     }
 
     @Test
@@ -314,7 +337,8 @@ class ErasureTest {
         AtomicInteger readCount = new AtomicInteger();
         TestDriver driver = new TestDriver(Application.builder()
                 .addStore(COUNTS)
-                .addInput(EVENTS, task -> record -> task.getKeyValueStore(COUNTS).put(record.getKey(), 1L))
+                .addInput(
+                        EVENTS, task -> record -> task.getKeyValueStore(COUNTS).put(record.getKey(), 1L))
                 .addErasure(COUNTS, key -> {
                     readCount.incrementAndGet();
                     return key.getBytes(UTF_8);
@@ -354,7 +378,9 @@ class ErasureTest {
         assertThat(run.eraseSubject("ann", 0)).containsOnlyKeys(0);
         run.runFor(90_000);
 
-        assertThat(countDisksWith("secret".getBytes(UTF_8))).as("disks with the note").isZero();
+        assertThat(countDisksWith("secret".getBytes(UTF_8)))
+                .as("disks with the note")
+                .isZero();
     }
 
     /** The merchant has its IDs in a task to which the partitioner that is named later does not send it. A retry would be accepted elsewhere. */

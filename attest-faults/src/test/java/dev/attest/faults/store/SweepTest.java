@@ -123,7 +123,11 @@ class SweepTest {
     @Test
     void rebuildOffsetPassesTheRecordWithTheErasedKeys() {
         try (StoreProcess process = new StoreProcess(disk, 1)) {
-            WriteBuffer buffer = loadKeys(process, List.of(TOTALS, StoreDefinition.ERASURES));
+            // These commits are too small for the next schema to be due by itself.
+            WriteBuffer buffer = process.store.openWriteBuffer(List.of(TOTALS, StoreDefinition.ERASURES));
+            putKey(buffer, 0);
+            putKey(buffer, 1);
+            commit(process, buffer);
             buffer.getKeyValueStore(TOTALS.name()).delete(encodeKey(0));
             buffer.getKeyValueStore(StoreDefinition.ERASURES.name()).put(new byte[1], new byte[1]);
             long erasureOffset = log.getEndOffset();
