@@ -10,6 +10,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.Logged;
 import dev.attest.control.TaskControl;
 import dev.attest.control.WorkerId;
+import dev.attest.faults.KnownBug;
 import dev.attest.log.LogReader;
 import dev.attest.protocol.Follower;
 import dev.attest.store.CommitChain;
@@ -134,6 +135,21 @@ class RetentionTest extends LocalCopyTestBase {
         runRetention();
 
         assertThat(copy.open().getLastCommit()).isNull();
+    }
+
+    @Test
+    @KnownBug("the only copy of the lost commit")
+    void copyBelowTheLogStartIsKeptIfAForkCoversItsInput() {
+        CommitPoint own = copy.getLastCommit();
+        cluster.getPartition(partition).loseTail(own.offset());
+        continueAfterCommit(1);
+        truncateAllCommits();
+
+        runRetention();
+
+        assertThat(copy.open().getLastCommit())
+                .as("the only copy of the lost commit")
+                .isEqualTo(own);
     }
 
     private void setInputOffset(long offset) {

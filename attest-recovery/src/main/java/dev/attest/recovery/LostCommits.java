@@ -101,7 +101,8 @@ record LostCommits(@Nullable String inOutput, @Nullable String inGroup, boolean 
                                 source.openChangelog(partition).partition(),
                                 last.header().progress(),
                                 control,
-                                description));
+                                description),
+                /* deadLetters= */ null);
         reader.waitWhileAdvancing(scheduling, () -> reader.poll(scope));
 
         Set<String> searchedTopics = new HashSet<>();

@@ -43,8 +43,8 @@ public final class AuditRehearsal {
                 last.offset() + 1);
         result = TearCheck.findTear(history, last.offset(), OutputTopics.UNKNOWN)
                 .thenCompose(tear -> reader.waitForAttempt(changelog.log().fetchPublishedOffsets(List.of(own))))
-                .thenCompose(offsets ->
-                        OrphanScope.fetchScope(history, last, control, description, monitor, /* inputs= */ null))
+                .thenCompose(offsets -> OrphanScope.fetchScope(
+                        history, last, control, description, monitor, /* inputs= */ null, /* deadLetters= */ null))
                 .thenCompose(scope -> reader.findEndOffset(partition)
                         .thenCompose(end -> new OrphanResultSearch(
                                         scope, new NamedResultSearch(scope), partition, /* includesUnlisted= */ false)

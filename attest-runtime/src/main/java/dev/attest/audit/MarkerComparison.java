@@ -57,32 +57,65 @@ final class MarkerComparison {
     CompletableFuture<Void> compareMarkers(OutputTopics outputs) {
         Map<TopicPartition, OutputIndex.Range> ranges = transaction.getRanges();
         Queue<TopicPartition> remaining = new ArrayDeque<>(ranges.keySet());
-        if (transaction.getLastIndex() == null) {
-            outputs.exclusive()
-                    .forEach(topic -> remaining.add(new TopicPartition(topic, history.changelog.partition())));
-            if (!outputs.shared().isEmpty()) {
+        boolean hasLostIndex = transaction.lacksIndex() && changelogTrace.isCommitted();
+        if (transaction.getLastIndex() == null || hasLostIndex) {
+            outputs.exclusive().stream()
+                    .map(topic -> new TopicPartition(topic, history.changelog.partition()))
+                    .filter(partition -> !ranges.containsKey(partition))
+                    .forEach(remaining::add);
+            if (!outputs.shared().isEmpty() && !hasLostIndex) {
                 losses.add("or never had the output index for any records in " + outputs.shared());
             }
         }
-        List<String> names =
-                remaining.stream().map(TopicPartition::topic).distinct().toList();
+        List<String> sharedTopics = hasLostIndex ? outputs.shared() : List.of();
+        List<String> names = Stream.concat(remaining.stream().map(TopicPartition::topic), sharedTopics.stream())
+                .distinct()
+                .toList();
         return history.reader
                 .sendRequest("describe topics " + names, log -> log.describeTopics(names))
-                .thenCompose(description -> history.reader.repeatWhile(() -> {
-                    TopicPartition partition = remaining.poll();
-                    return partition == null
-                            ? completedFuture(false)
-                            : compareOutput(partition, ranges.get(partition), description)
-                                    .thenApply(done -> true);
-                }))
+                .thenCompose(description -> history.reader
+                        .repeatWhile(() -> {
+                            TopicPartition partition = remaining.poll();
+                            return partition == null
+                                    ? completedFuture(false)
+                                    : compareOutput(partition, ranges.get(partition), description)
+                                            .thenApply(done -> true);
+                        })
+                        .thenCompose(done -> compareSharedOutputs(sharedTopics, description)))
                 .thenCompose(done -> readAbortedParts());
+    }
+
+    /** Searches the partitions of {@code topics} that no remaining index names. Nothing tells which of the aborted records there are this task's. */
+    private CompletableFuture<Void> compareSharedOutputs(List<String> topics, LogDescription description) {
+        var ranges =
+                new OutputTopics(List.of(), topics).listWritablePartitions(description, history.changelog.partition());
+        Queue<Map.Entry<TopicPartition, UUID>> remaining = new ArrayDeque<>();
+        ranges.forEach(range -> range.listPartitions().stream()
+                .filter(partition -> !transaction.getRanges().containsKey(partition))
+                .forEach(partition -> remaining.add(Map.entry(partition, range.topicId()))));
+        return history.reader.repeatWhile(() -> {
+            Map.Entry<TopicPartition, UUID> output = remaining.poll();
+            return output == null
+                    ? completedFuture(false)
+                    : SearchStart.findLowerBound(history, transaction, output.getKey(), output.getValue())
+                            .thenCompose(offset -> new BatchIndex(
+                                            history.reader, output.getKey(), transaction.id.producerId())
+                                    .waitForMarker(transaction.id, offset, Long.MAX_VALUE))
+                            .thenApply(trace -> {
+                                if (trace.isAborted()) {
+                                    abortedPartitions.add(output.getKey());
+                                    losses.add("the output index of its records in " + output.getKey());
+                                }
+                                return true;
+                            });
+        });
     }
 
     private CompletableFuture<Void> compareOutput(
             TopicPartition partition, OutputIndex.@Nullable Range indexed, LogDescription description) {
         LogDescription.Topic topic = description.topics().get(partition.topic());
         if (topic == null || topic.getPartitionCount() <= partition.partition()) {
-            return indexed == null ? completedFuture(null) : addUnknownOutcome(indexed, -1);
+            return indexed == null ? completedFuture(null) : addUnknownOutcome(indexed, -1, /* topicId= */ null);
         }
         BatchIndex output = indexed != null
                 ? new BatchIndex(history.reader, partition, transaction.id.producerId())
@@ -101,7 +134,7 @@ final class MarkerComparison {
             outputOffsets = outputOffsets.withOffset(topicId, Math.max(offset, trace.getRecordEndOffset()));
         }
         if (!trace.isCommitted() && !trace.isAborted()) {
-            return addUnknownOutcome(range, trace.isOpen() ? -1 : trace.gapEndOffset());
+            return addUnknownOutcome(range, trace.isOpen() ? -1 : trace.gapEndOffset(), topicId);
         }
         (trace.isCommitted() ? committedPartitions : abortedPartitions).add(range.partition());
         if (trace.batches().isEmpty()) {
@@ -136,27 +169,36 @@ final class MarkerComparison {
     }
 
     /** A managed topic is truncated only after a {@link TruncationAudit}. */
-    private CompletableFuture<Void> addUnknownOutcome(OutputIndex.Range range, long gapEndOffset) {
+    private CompletableFuture<Void> addUnknownOutcome(
+            OutputIndex.Range range, long gapEndOffset, @Nullable UUID topicId) {
         losses.add(describeOutcome(range));
         unknownOutcomes.add(describeOutcome(range));
         return gapEndOffset < 0
                 ? completedFuture(null)
-                : history.findCheckpoint()
-                        .thenAccept(found -> found.filter(checkpoint -> checkpoint.position()
-                                                <= transaction.getFirstOffset()
-                                        && gapEndOffset
-                                                > checkpoint
-                                                        .findAnchor(range.partition())
-                                                        .highWatermark()
-                                        && (changelogTrace.isCommitted()
-                                                || checkpoint
-                                                                .findAnchor(range.partition())
-                                                                .highWatermark()
-                                                        >= 0)
-                                        && checkpoint
-                                                .streamOutputs(range.partition().topic())
-                                                .noneMatch(AuditCheckpoint.Output::isManaged))
-                                .ifPresent(checkpoint -> unauditedOutcomes.add(describeOutcome(range))));
+                : history.findCheckpoint().thenAccept(found -> {
+                    if (found.map(checkpoint -> followsCheckpoint(checkpoint, range.partition(), gapEndOffset))
+                            .orElseGet(() -> precedesFirstAudit(gapEndOffset, range.partition(), topicId))) {
+                        unauditedOutcomes.add(describeOutcome(range));
+                    }
+                });
+    }
+
+    private boolean followsCheckpoint(AuditCheckpoint checkpoint, TopicPartition output, long gapEndOffset) {
+        long highWatermark = checkpoint.findAnchor(output).highWatermark();
+        return checkpoint.position() <= transaction.getFirstOffset()
+                && gapEndOffset > highWatermark
+                && (changelogTrace.isCommitted() || highWatermark >= 0)
+                && checkpoint.streamOutputs(output.topic()).noneMatch(AuditCheckpoint.Output::isManaged);
+    }
+
+    /** Only the history of a release without checkpoints is exempt. The commit's header bounds its records in an exclusive output. */
+    private boolean precedesFirstAudit(long gapEndOffset, TopicPartition output, @Nullable UUID topicId) {
+        Long startOffset = topicId != null && output.partition() == history.changelog.partition()
+                ? transaction.getOutputOffsets().findOffset(topicId)
+                : null;
+        return transaction.getAuditedEpochs() != null
+                && history.findOldCommitOffset().isEmpty()
+                && (startOffset == null || gapEndOffset > startOffset);
     }
 
     /** Releases before 0.3.0 wrote no index. The search reads backwards until the task's previous committed transaction. */

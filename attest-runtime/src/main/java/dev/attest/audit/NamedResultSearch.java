@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,7 @@ public final class NamedResultSearch {
 
     private record Suspect(TopicPartition input, long inputOffset, ConsumerRecord<byte[], byte[]> result) {}
 
+    private final OrphanScope scope;
     private final TaskHistory history;
     private final @Nullable Inputs inputs;
 
@@ -92,11 +94,16 @@ public final class NamedResultSearch {
      */
     private final Map<Map.Entry<Long, TopicPartition>, Suspect> suspects = new LinkedHashMap<>();
 
+    /** Those with a scanned record that the application cannot have written. */
+    private final Set<Long> foreignProducerIds = new HashSet<>();
+
     private final long commitOffset;
     private boolean hasSkippedRange;
+    private @Nullable CompletableFuture<Boolean> takeoverCheck;
 
     /** It finds nothing without {@link OrphanScope#inputs}, or without an election. */
     NamedResultSearch(OrphanScope scope) {
+        this.scope = scope;
         history = scope.history();
         inputs = scope.hasElection() ? scope.inputs() : null;
         commitOffset = scope.commitOffset();
@@ -113,6 +120,12 @@ public final class NamedResultSearch {
                         output,
                         range,
                         (page, batch) -> {
+                            DeadLetterOrigin deadLetters = scope.deadLetters();
+                            if (deadLetters != null
+                                    && deadLetters.topic().equals(output.topic())
+                                    && page.decodeRecords(batch).stream().anyMatch(deadLetters::isForeign)) {
+                                foreignProducerIds.add(batch.producerId());
+                            }
                             if (inputs != null && isBounded) {
                                 page.decodeRecords(batch)
                                         .forEach(record ->
@@ -158,6 +171,38 @@ public final class NamedResultSearch {
         return Objects.requireNonNull(inputs).sharedInputs().contains(suspect.input());
     }
 
+    /**
+     * The records that attribute a producer ID can be lost with the commits. So one that Kafka has forgotten counts too, unless
+     * its scanned records are foreign, or the task cannot have written any.
+     */
+    CompletableFuture<Boolean> mayBeSessionProducer(long producerId) {
+        List<Long> knownIds = scope.listProducerIds(history.changelog);
+        return (scope.hasElection() && !foreignProducerIds.contains(producerId)
+                        ? mayHaveTakenOver()
+                        : completedFuture(false))
+                .thenCompose(countsForgotten -> countsForgotten
+                        ? history.reader.mayBeSessionProducer(producerId, knownIds)
+                        : history.reader.isSessionProducer(producerId, knownIds));
+    }
+
+    /** Gives false if each input still awaits its handover, so that the task writes no result now either. */
+    private CompletableFuture<Boolean> mayHaveTakenOver() {
+        if (takeoverCheck == null) {
+            Inputs source = inputs;
+            List<TopicPartition> external = source == null
+                    ? List.of()
+                    : source.startOffsets().keySet().stream()
+                            .filter(input -> !source.handoverTopics().contains(input.topic()))
+                            .toList();
+            takeoverCheck = source == null
+                            || external.isEmpty()
+                            || !source.sharedInputs().containsAll(external)
+                    ? completedFuture(true)
+                    : findTakeoverOffsets(external.stream()).thenApply(offsets -> !offsets.isEmpty());
+        }
+        return takeoverCheck;
+    }
+
     /** Returns whether the scans show that every orphan is another task's. */
     boolean excludesTask() {
         return inputs != null && inputs.sharedInputs().isEmpty() && !hasSkippedRange && suspects.isEmpty();
@@ -166,7 +211,8 @@ public final class NamedResultSearch {
     /** Gives a scanned result that matches the input record which it names. */
     CompletableFuture<Optional<ConsumerRecord<byte[], byte[]>>> findOrphan() {
         List<ConsumerRecord<byte[], byte[]>> orphans = new ArrayList<>();
-        return findTakeoverOffsets()
+        return findTakeoverOffsets(
+                        suspects.values().stream().filter(this::isShared).map(Suspect::input))
                 .thenApply(takeoverOffsets -> suspects.values().stream()
                         .filter(suspect -> !isShared(suspect)
                                 || suspect.inputOffset()
@@ -180,11 +226,9 @@ public final class NamedResultSearch {
     }
 
     /** Gives, by input partition, the offset from which a lost commit can have taken over. */
-    private CompletableFuture<Map<Integer, Long>> findTakeoverOffsets() {
+    private CompletableFuture<Map<Integer, Long>> findTakeoverOffsets(Stream<TopicPartition> sharedInputs) {
         Set<Integer> partitions = new TreeSet<>();
-        suspects.values().stream()
-                .filter(this::isShared)
-                .forEach(suspect -> partitions.add(suspect.input().partition()));
+        sharedInputs.forEach(input -> partitions.add(input.partition()));
         if (inputs == null || partitions.isEmpty()) {
             return completedFuture(Map.of());
         }

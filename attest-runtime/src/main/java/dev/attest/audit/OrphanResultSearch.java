@@ -69,7 +69,7 @@ record OrphanResultSearch(OrphanScope scope, NamedResultSearch named, TopicParti
     }
 
     private CompletableFuture<Void> checkCandidate(BatchHeader batch, List<Trace> orphans) {
-        return scope.mayBeSessionProducer(batch.producerId())
+        return named.mayBeSessionProducer(batch.producerId())
                 .thenCompose(isSession -> !isSession
                         ? completedFuture(null)
                         : new BatchIndex(scope.history().reader, output, batch.producerId())

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitOffset that of the last commit, or 0
  * @param inputs null unless results name their input records
+ * @param deadLetters null if the application has no such topic, or the caller does not know it
  * @param isAudited whether an owner has checked the changelog in its present {@code leaderEpoch}
  */
 public record OrphanScope(
@@ -32,6 +33,7 @@ public record OrphanScope(
         PartitionMonitor monitor,
         long commitOffset,
         NamedResultSearch.@Nullable Inputs inputs,
+        @Nullable DeadLetterOrigin deadLetters,
         int leaderEpoch,
         boolean isAudited) {
 
@@ -42,7 +44,8 @@ public record OrphanScope(
             ControlView control,
             LogDescription description,
             PartitionMonitor monitor,
-            NamedResultSearch.@Nullable Inputs inputs) {
+            NamedResultSearch.@Nullable Inputs inputs,
+            @Nullable DeadLetterOrigin deadLetters) {
         long commitOffset = last == null ? 0 : last.offset();
         long nowMs = history.reader.getNowMs();
         return history.reader
@@ -58,6 +61,7 @@ public record OrphanScope(
                                 monitor,
                                 commitOffset,
                                 inputs,
+                                deadLetters,
                                 epoch,
                                 stated.stream().anyMatch(epochs -> epochs.changelogEpoch() == epoch)));
     }
@@ -130,13 +134,5 @@ public record OrphanScope(
                 history.changelog + " has had a leader election, and Kafka has deleted " + output + " from offset "
                         + startOffset
                         + " before that was audited, so it can have lost commits whose results were there");
-    }
-
-    /** The records that attribute a producer ID can be lost with the commits, so one that Kafka has forgotten counts too. */
-    CompletableFuture<Boolean> mayBeSessionProducer(long producerId) {
-        List<Long> knownIds = listProducerIds(history.changelog);
-        return hasElection()
-                ? history.reader.mayBeSessionProducer(producerId, knownIds)
-                : history.reader.isSessionProducer(producerId, knownIds);
     }
 }

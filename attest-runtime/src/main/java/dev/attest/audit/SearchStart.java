@@ -36,7 +36,7 @@ final class SearchStart {
     }
 
     /** A writer requests no commit after an append below the output offset in its commit's header. */
-    private static CompletableFuture<Long> findLowerBound(
+    static CompletableFuture<Long> findLowerBound(
             TaskHistory history, LoggedTransaction transaction, TopicPartition partition, UUID topicId) {
         Long headerOffset = partition.partition() == history.changelog.partition()
                 ? transaction.getOutputOffsets().findOffset(topicId)

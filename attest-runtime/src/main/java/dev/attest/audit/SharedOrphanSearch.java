@@ -31,7 +31,8 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Searches the partitions that tasks share for committed results that no changelog's {@link OutputIndex} counts. It finds a
  * lost commit whose {@link WriteReceipt} is lost too, but cannot tell which task had it. It reads each partition from the
- * task's anchor on, however far back that is.
+ * task's anchor on, however far back that is. The {@link TruncationAudit} keeps the indexes of those records, so one whose
+ * index is deleted counts too.
  */
 final class SharedOrphanSearch {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
@@ -100,7 +101,7 @@ final class SharedOrphanSearch {
             return readEach(group, output -> readOutput(named, output))
                     .thenCompose(done -> outputs.hasNext() && candidates.size() < MAX_CANDIDATE_COUNT
                             ? completedFuture(true)
-                            : removeForeignProducers()
+                            : removeForeignProducers(named)
                                     .thenCompose(filtered -> readEach(changelogs, this::countIndexedRecords))
                                     .thenApply(counted -> outputs.hasNext() && candidates.isEmpty()));
         });
@@ -151,13 +152,13 @@ final class SharedOrphanSearch {
                 });
     }
 
-    private CompletableFuture<Void> removeForeignProducers() {
+    private CompletableFuture<Void> removeForeignProducers(NamedResultSearch named) {
         Set<Long> unlistedIds = new LinkedHashSet<>();
         candidates.keySet().forEach(key -> unlistedIds.add(key.transaction().producerId()));
         changelogs.forEach(changelog -> scope.listProducerIds(changelog).forEach(unlistedIds::remove));
         return EvidenceReader.runAll(
                 unlistedIds,
-                id -> scope.mayBeSessionProducer(id)
+                id -> named.mayBeSessionProducer(id)
                         .thenAccept(isSession -> candidates
                                 .keySet()
                                 .removeIf(key -> !isSession && key.transaction().producerId() == id)));
@@ -190,27 +191,15 @@ final class SharedOrphanSearch {
                     .map(AuditCheckpoint::position)
                     .or(interval::findOldCommitOffset)
                     .orElse(0L));
-            return interval.readTransactions(position.get())
-                    .thenCompose(transactions -> {
-                        transactions.forEach(this::countRecords);
-                        return interval.hasUnauditedGap(position.get());
-                    })
-                    .thenApply(isDamaged -> {
-                        if ((interval.batches.hasGapAfter(position.get()) && !isDamaged)
-                                || (checkpoint.isEmpty() && position.get() > 0)) {
-                            // A changelog that its owner has truncated past a candidate can have had it.
-                            candidates.entrySet().removeIf(mayPrecede);
-                        }
-                        checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
-                            Anchor anchor = found.findAnchor(output);
-                            countedOffsets.merge(
-                                    output,
-                                    anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(),
-                                    Math::min);
-                        }));
-                        return checkpoint.isPresent()
-                                && candidates.entrySet().stream().anyMatch(mayPrecede);
-                    });
+            return interval.readTransactions(position.get()).thenApply(transactions -> {
+                transactions.forEach(this::countRecords);
+                checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
+                    Anchor anchor = found.findAnchor(output);
+                    countedOffsets.merge(
+                            output, anchor.endOffset() > 0 ? anchor.endOffset() : anchor.highWatermark(), Math::min);
+                }));
+                return checkpoint.isPresent() && candidates.entrySet().stream().anyMatch(mayPrecede);
+            });
         });
     }
 

@@ -54,7 +54,7 @@ public final class TaskAudit {
     /** An idle task appends a checkpoint after this many offsets of shared outputs, which bounds their search. */
     private static final long MAX_IDLE_OFFSET_COUNT = 1 << 22;
 
-    /** It also does so this long after the last one if any output has grown, so that those offsets can expire. */
+    /** It also does so this long after the last one if any output has grown, so that those offsets can expire. A short truncation delay lowers it. */
     private static final long MAX_IDLE_INTERVAL_MS = 600_000;
 
     private static final long RETRY_DELAY_MS = 5_000;
@@ -63,13 +63,19 @@ public final class TaskAudit {
 
     private static final long FINAL_MARKER_DELAY_MS = 50;
 
-    /** What the audits of a worker share. */
+    /**
+     * What the audits of a worker share.
+     *
+     * @param truncationAudit null if the search for lost commits needs no other task's changelog
+     */
     public record Context(
             PartitionMonitor monitor,
             ControlView control,
             LogDescription description,
             List<String> managedTopics,
-            long intervalMs) {
+            WorkerSettings settings,
+            @Nullable TruncationAudit truncationAudit,
+            @Nullable DeadLetterOrigin deadLetters) {
         boolean hasCheckpoints() {
             return control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
         }
@@ -82,6 +88,7 @@ public final class TaskAudit {
     private final List<PartitionRange> writablePartitions;
     private final Map<String, PartitionMonitor.Epochs> epochsByTopic = new HashMap<>();
     private final List<String> sharedTopics;
+    private final @Nullable IndexRetention indexRetention;
     private final long barrierOffset;
 
     private final int taskCount;
@@ -118,6 +125,9 @@ public final class TaskAudit {
         taskCount = Objects.requireNonNull(
                         context.description().topics().get(changelog.partition().topic()))
                 .getPartitionCount();
+        indexRetention = context.truncationAudit() == null || sharedTopics.isEmpty() || taskCount == 1
+                ? null
+                : new IndexRetention(context.truncationAudit(), sharedTopics);
         barrierOffset = history.endOffset;
         changelogEnd = barrierOffset;
         if (context.monitor().getElectionCount() < 0) {
@@ -133,7 +143,7 @@ public final class TaskAudit {
     }
 
     /** Returns the time between rounds. Several fit into a truncation delay, because truncations wait for them. */
-    public static long computeIntervalMs(WorkerSettings settings) {
+    private static long computeIntervalMs(WorkerSettings settings) {
         return Math.max(1, Math.min(settings.logCheckIntervalMs(), settings.truncationDelayMs() / 4) / TICK_MS)
                 * TICK_MS;
     }
@@ -180,7 +190,13 @@ public final class TaskAudit {
                                 .thenAccept(unaudited -> {})
                         : completedFuture(null));
         return OrphanScope.fetchScope(
-                        history, last, context.control(), context.description(), context.monitor(), inputs)
+                        history,
+                        last,
+                        context.control(),
+                        context.description(),
+                        context.monitor(),
+                        inputs,
+                        context.deadLetters())
                 .thenAcceptBoth(tail, (scope, transactions) -> {
                     orphanScope = scope;
                     changelogEpoch = scope.leaderEpoch();
@@ -275,7 +291,7 @@ public final class TaskAudit {
             startRound(
                     nextRoundMs == Long.MIN_VALUE ? nowMs : Clock.computeNextTickMs(nowMs + TICK_MS / 2, TICK_MS),
                     /* awaitsLateMarkers= */ true);
-            nextRoundMs = Clock.computeNextTickMs(nowMs, context.intervalMs());
+            nextRoundMs = Clock.computeNextTickMs(nowMs, computeIntervalMs(context.settings()));
         }
         pollRound(PROGRESS_TIMEOUT_MS);
     }
@@ -393,7 +409,9 @@ public final class TaskAudit {
                         // The truncation of a stage waits for the next one.
                         renewalMs = scheduling.getNowMs()
                                 + (Collections.disjoint(sharedTopics, context.managedTopics())
-                                        ? MAX_IDLE_INTERVAL_MS
+                                        ? Math.min(
+                                                MAX_IDLE_INTERVAL_MS,
+                                                context.settings().truncationDelayMs() / 4)
                                         : 0);
                         outputs.recordCheckpoint();
                     });
@@ -457,7 +475,8 @@ public final class TaskAudit {
         if (writablePartitions.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        return auditedCommit == null ? 0 : auditedCommit.header().rebuildStart().offset();
+        CommitPoint released = pollReleasedCommit();
+        return released == null ? 0 : released.header().rebuildStart().offset();
     }
 
     /** Returns the changelog offset of the last commit whose results this owner has audited, or -1. */
@@ -466,6 +485,21 @@ public final class TaskAudit {
             return Long.MAX_VALUE;
         }
         return auditedCommit == null ? -1 : auditedCommit.offset();
+    }
+
+    /** Like {@link #getAuditedOffset}, for the last commit that no other task's audit needs either. */
+    public long getReleasedOffset() {
+        if (writablePartitions.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        CommitPoint released = pollReleasedCommit();
+        return released == null ? -1 : released.offset();
+    }
+
+    private @Nullable CommitPoint pollReleasedCommit() {
+        return indexRetention == null || !context.hasCheckpoints()
+                ? auditedCommit
+                : indexRetention.pollReleasedCommit(auditedCommit);
     }
 
     /** Makes the next round start as soon as no other is in progress. */

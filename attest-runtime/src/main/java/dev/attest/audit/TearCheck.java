@@ -50,7 +50,8 @@ public final class TearCheck {
         return history.waitForMarker(transaction).thenCompose(trace -> {
             BatchHeader marker = trace.marker();
             OutputIndex index = transaction.getLastIndex();
-            if (marker == null || (index == null && !isUnindexedCommit(transaction, trace))) {
+            if (marker == null
+                    || (index == null && !isUnindexedCommit(transaction, trace) && !hasLostIndex(transaction, trace))) {
                 return completedFuture(!trace.isCommitted());
             }
             boolean hasConflict = history.hasOppositeMarker(marker);
@@ -74,6 +75,11 @@ public final class TearCheck {
                 return tear == null && !trace.isCommitted();
             });
         });
+    }
+
+    /** If the changelog has aborted such a transaction, its committed results are orphans, which have their own searches. */
+    private static boolean hasLostIndex(LoggedTransaction transaction, Trace trace) {
+        return transaction.lacksIndex() && trace.isCommitted();
     }
 
     /** The writer of an output header requests no commit before its index is acknowledged. */

@@ -2,6 +2,7 @@ package dev.attest.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.attest.audit.AuditCheckpoint.Anchor;
 import dev.attest.changelog.Truncator;
 import dev.attest.log.Log;
 import dev.attest.log.LogDescription;
@@ -14,7 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Checks the changelog of every task for the {@link Truncator}s of one worker. Any task writes to a managed topic. Its audit
  * and the repair of its torn transaction need the records and markers there, however long it is down. So does the search for the
- * results of its lost commits, from the high watermarks in its last checkpoint on.
+ * results of its lost commits, from the high watermarks in its last checkpoint on. In any shared output, that search also needs
+ * the other tasks' output indexes.
  */
 public final class TruncationAudit implements Truncator.Gate {
     private static final Logger LOGGER = LoggerFactory.getLogger(TruncationAudit.class);
@@ -35,6 +40,7 @@ public final class TruncationAudit implements Truncator.Gate {
     private final Topics topics;
     private final PartitionMonitor monitor;
     private final long minIntervalMs;
+    private final Set<String> sharedTopics = new ConcurrentSkipListSet<>();
     private long requestedCount;
     private long startedCount;
     private volatile long passedCount;
@@ -64,6 +70,12 @@ public final class TruncationAudit implements Truncator.Gate {
         return requestedCount;
     }
 
+    /** Like {@link #requestScan}. Once the scan has passed, no task searches the present records of {@code outputs}. */
+    long requestScan(List<String> outputs) {
+        sharedTopics.addAll(outputs);
+        return requestScan();
+    }
+
     @Override
     public boolean hasPassed(long ticket) {
         return passedCount >= ticket;
@@ -87,7 +99,7 @@ public final class TruncationAudit implements Truncator.Gate {
                         "waited " + TaskAudit.PROGRESS_TIMEOUT_MS + " ms for " + reader.describeWait(), null);
             }
         } catch (LogException e) {
-            LOGGER.warn("The truncation of managed topics waits for task {}: {}", task, e.getMessage());
+            LOGGER.warn("The truncation of stages and changelogs waits for task {}: {}", task, e.getMessage());
             reader = null;
             nextScanMs = scheduling.getNowMs() + 5 * RETRY_DELAY_MS;
         }
@@ -127,7 +139,10 @@ public final class TruncationAudit implements Truncator.Gate {
                             return completedFuture(++task < taskCount);
                         } else if (source.getNowMs() >= nextWarningMs) {
                             nextWarningMs = source.getNowMs() + 2 * TaskAudit.PROGRESS_TIMEOUT_MS;
-                            LOGGER.warn("The truncation of managed topics waits for task {}: {}", task, blocker.get());
+                            LOGGER.warn(
+                                    "The truncation of stages and changelogs waits for task {}: {}",
+                                    task,
+                                    blocker.get());
                         }
                         return source.waitUntilMs(source.getNowMs() + RETRY_DELAY_MS)
                                 .thenApply(done -> true);
@@ -177,8 +192,18 @@ public final class TruncationAudit implements Truncator.Gate {
                                                 || anchor.getValue().leaderEpoch()
                                                         >= epochs.byPartition().getOrDefault(anchor.getKey(), 0)));
                 if (topics.outputs().contains(topic) && isCurrentTopic(topic, output)) {
-                    result = result.thenCombine(coversEnds(history.reader, range, output), Boolean::logicalAnd);
+                    result = result.thenCombine(
+                            coversEnds(history.reader, range, output.anchors()), Boolean::logicalAnd);
                 }
+            }
+        }
+        LogDescription current = Objects.requireNonNull(description);
+        for (String topic : sharedTopics) {
+            if (checkpoint.isPresent() && current.topics().containsKey(topic)) {
+                var range = PartitionMonitor.PartitionRange.createForTopic(current, topic);
+                Map<Integer, Anchor> anchors = range.listPartitions().stream()
+                        .collect(Collectors.toMap(TopicPartition::partition, checkpoint.get()::findAnchor));
+                result = result.thenCombine(coversEnds(history.reader, range, anchors), Boolean::logicalAnd);
             }
         }
         return result;
@@ -190,16 +215,16 @@ public final class TruncationAudit implements Truncator.Gate {
         return topic != null && topic.id().equals(output.topicId());
     }
 
-    /** Gives whether each anchor of {@code output} is at or above the lowest end that this scan has seen in its partition. */
+    /** Gives whether each of {@code anchors} is at or above the lowest end that this scan has seen in its partition. */
     private CompletableFuture<Boolean> coversEnds(
-            EvidenceReader source, PartitionMonitor.PartitionRange range, AuditCheckpoint.Output output) {
+            EvidenceReader source, PartitionMonitor.PartitionRange range, Map<Integer, Anchor> anchors) {
         // A lost tail lowers an end, so it is read again.
         long minRequestMs = Math.max(scanStartMs, source.getNowMs() - TaskAudit.PROGRESS_TIMEOUT_MS);
         return source.sendRequest("find the ends of " + range.topic(), unused -> monitor.fetchEnds(range, minRequestMs))
                 .thenApply(ends -> {
                     ends.forEach((index, end) ->
                             lowestEnds.merge(new TopicPartition(range.topic(), index), end.highWatermark(), Math::min));
-                    return output.anchors().entrySet().stream()
+                    return anchors.entrySet().stream()
                             .allMatch(anchor -> anchor.getValue().highWatermark()
                                     >= lowestEnds.getOrDefault(
                                             new TopicPartition(range.topic(), anchor.getKey()), Long.MIN_VALUE));

@@ -74,6 +74,11 @@ public final class DeadLetters {
                 && hasHeader(copy, "offset", Long.toString(record.position()));
     }
 
+    /** Returns whether the error headers of {@code copy} name a record of {@code topic}. */
+    public static boolean hasSourceTopic(ConsumerRecord<byte[], byte[]> copy, String topic) {
+        return hasHeader(copy, "topic", topic);
+    }
+
     private static boolean hasHeader(ConsumerRecord<byte[], byte[]> copy, String name, String value) {
         Header header = copy.headers().lastHeader(HEADER_PREFIX + name);
         return header != null && Arrays.equals(header.value(), value.getBytes(StandardCharsets.UTF_8));

@@ -1,6 +1,7 @@
 package dev.attest.protocol;
 
 import dev.attest.audit.ConfirmedPositionCheck;
+import dev.attest.audit.DeadLetterOrigin;
 import dev.attest.audit.EvidenceReader;
 import dev.attest.audit.HangingTransaction;
 import dev.attest.audit.LostCommitCheck;
@@ -11,6 +12,7 @@ import dev.attest.audit.TaskAudit;
 import dev.attest.audit.TaskHistory;
 import dev.attest.audit.Tear;
 import dev.attest.audit.TearCheck;
+import dev.attest.audit.TruncationAudit;
 import dev.attest.changelog.Changelog;
 import dev.attest.changelog.LogDamageException;
 import dev.attest.control.ControlRecord;
@@ -23,6 +25,7 @@ import dev.attest.log.PublishedOffset;
 import dev.attest.log.WriteReceipt;
 import dev.attest.program.Program;
 import dev.attest.runtime.Request;
+import dev.attest.runtime.WorkerSettings;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
 import java.util.HashMap;
@@ -62,7 +65,8 @@ public final class EvidenceVerification {
     private final EvidenceReader reader;
     private final PartitionMonitor partitionMonitor;
     private final @Nullable ResultFormat resultFormat;
-    private final long auditIntervalMs;
+    private final WorkerSettings settings;
+    private final TruncationAudit truncationAudit;
     private final long claimMs;
     private final Map<String, Request<Long>> outputEndRequests = new TreeMap<>();
     private @Nullable Request<Map<TopicPartition, PublishedOffset>> groupOffsets;
@@ -86,10 +90,12 @@ public final class EvidenceVerification {
             OwnershipContext ownership,
             PartitionMonitor partitionMonitor,
             @Nullable ResultFormat resultFormat,
-            long auditIntervalMs) {
+            WorkerSettings settings,
+            TruncationAudit truncationAudit) {
         this.resultFormat = resultFormat;
         this.partitionMonitor = partitionMonitor;
-        this.auditIntervalMs = auditIntervalMs;
+        this.settings = settings;
+        this.truncationAudit = truncationAudit;
         this.follower = follower;
         this.program = program;
         this.monitor = monitor;
@@ -173,7 +179,10 @@ public final class EvidenceVerification {
                             ownership.control(),
                             monitor.getDescription(),
                             program.getTopics().managed(),
-                            auditIntervalMs));
+                            settings,
+                            // Results that name their input exclude the task, once no other system writes them.
+                            resultFormat == null || program.hasHeldInput() ? truncationAudit : null,
+                            DeadLetterOrigin.findOrigin(program)));
             var tear = TearCheck.findTear(history, last == null ? 0 : last.offset(), outputs);
             checks = new Checks(
                     audit,

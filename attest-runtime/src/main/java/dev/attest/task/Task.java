@@ -365,7 +365,8 @@ public final class Task {
                                         context.ownership(),
                                         context.partitionMonitor(),
                                         context.resultFormat(),
-                                        TaskAudit.computeIntervalMs(context.settings())),
+                                        context.settings(),
+                                        context.truncationAudit()),
                                 host.createId(),
                                 acquisitionTimeout.startAttempt(host.getNowMs())),
                         new InputPrefetch(

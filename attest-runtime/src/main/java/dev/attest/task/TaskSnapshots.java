@@ -203,7 +203,7 @@ final class TaskSnapshots implements SnapshotHost, AutoCloseable {
         long ownOffset = durable == null || durable.header().extension() == null
                 ? 0
                 : durable.header().extension().schemaOffset();
-        boolean isDue = offset > truncatedOffset && offset <= ownOffset && offset <= audit.getAuditedOffset();
+        boolean isDue = offset > truncatedOffset && offset <= ownOffset && offset <= audit.getReleasedOffset();
         permittedOffset = isDue ? offset : 0;
         permissionEndMs = host.getNowMs() + MAX_CHECK_AGE_MS;
         checkTicket = -1;

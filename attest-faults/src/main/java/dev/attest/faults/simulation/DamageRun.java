@@ -311,10 +311,6 @@ final class DamageRun {
     private List<ResultOracle.Difference> requireNoWrongResult() {
         endRunIfFalse(assumptions.findFalseSafetyAssumption());
         List<ResultOracle.Difference> differences = oracle.listDifferences();
-        endRunIfFalse(assumptions.findFalseRepeatAssumption(differences.stream()
-                .filter(ResultOracle.Difference::isFinal)
-                .map(ResultOracle.Difference::task)
-                .toList()));
         differences.stream()
                 .filter(ResultOracle.Difference::isFinal)
                 .forEach(difference -> simulation.failProperty("NoWrongResult", difference.description()));

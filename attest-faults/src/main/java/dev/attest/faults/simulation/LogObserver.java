@@ -6,6 +6,7 @@ import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.ExactlyOnce;
 import dev.attest.faults.simulation.invariant.Invariant;
+import dev.attest.log.OutputIndex;
 import dev.attest.log.Topics;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
@@ -30,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what the brokers commit into events and history. */
 final class LogObserver implements SimulatedCluster.Listener {
+    private record ClaimKey(int task, long controlOffset) {}
+
+    /** A damaged control topic uses an offset again. */
+    private final Map<ClaimKey, List<UUID>> sessionsByClaim = new HashMap<>();
+
     private final Environment environment;
     private final History history;
     private final TornShares tornShares;
@@ -63,7 +69,8 @@ final class LogObserver implements SimulatedCluster.Listener {
                 records.stream()
                         .filter(record -> topics.outputs().contains(record.topic()))
                         .forEach(environment.workload()::observeOutput);
-                recordTransaction(tornShares.addTransaction(sessionId, records, isCommitted));
+                recordTransaction(
+                        tornShares.addTransaction(sessionId, records, isCommitted), listRepairedTasks(records));
                 hasTransaction = true;
             }
             for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -109,6 +116,9 @@ final class LogObserver implements SimulatedCluster.Listener {
         }
         if (value instanceof ControlRecord.Claim claim) {
             history.addSession(claim.sessionId(), claim.worker());
+            sessionsByClaim
+                    .computeIfAbsent(new ClaimKey(claim.partition(), record.offset()), key -> new ArrayList<>())
+                    .add(claim.sessionId());
         }
         if (!(value instanceof ControlRecord.LeaderHeartbeatRecord)) {
             String key = new String(record.key(), StandardCharsets.UTF_8);
@@ -116,7 +126,33 @@ final class LogObserver implements SimulatedCluster.Listener {
         }
     }
 
-    private void recordTransaction(List<ConsumerRecord<byte[], byte[]>> records) {
+    /** Returns the tasks whose output index in {@code records} names a torn transaction. */
+    private Set<Integer> listRepairedTasks(List<ConsumerRecord<byte[], byte[]>> records) {
+        Set<Integer> tasks = new HashSet<>();
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            OutputIndex index = record.topic().equals(environment.getTopics().getChangelog())
+                    ? OutputIndex.decodeRecord(TornShares.getPartition(record), record.key(), record.value())
+                    : null;
+            if (index != null && !index.repairedTransactions().isEmpty()) {
+                tasks.add(record.partition());
+            }
+        }
+        return tasks;
+    }
+
+    /** An operator's repair commits the record of a worker, also of a transaction that only damage has made look torn. */
+    private UUID findAuthor(int task, CommitPoint commit, Set<Integer> repairedTasks) {
+        UUID author = tornShares.getAuthor(task);
+        return repairedTasks.contains(task) && history.isOperatorSession(author) && history.isLogDamaged()
+                ? sessionsByClaim
+                        .getOrDefault(new ClaimKey(task, commit.header().claimOffset()), List.of())
+                        .stream()
+                        .filter(session -> !history.isOperatorSession(session))
+                        .reduce(author, (earlier, later) -> later)
+                : author;
+    }
+
+    private void recordTransaction(List<ConsumerRecord<byte[], byte[]>> records, Set<Integer> repairedTasks) {
         SortedMap<Integer, List<CommitPoint>> operatorCommits = new TreeMap<>();
         Set<Integer> resetPartitions = new HashSet<>();
         Set<Integer> repeatedPartitions = new HashSet<>();
@@ -133,8 +169,7 @@ final class LogObserver implements SimulatedCluster.Listener {
                         repeatedPartitions.add(record.partition());
                         continue;
                     }
-                    // An operator's repair commits the record of a worker.
-                    if (history.isOperatorSession(tornShares.getAuthor(record.partition()))) {
+                    if (history.isOperatorSession(findAuthor(record.partition(), commit, repairedTasks))) {
                         operatorCommits
                                 .computeIfAbsent(record.partition(), key -> new ArrayList<>())
                                 .add(commit);
@@ -166,6 +201,6 @@ final class LogObserver implements SimulatedCluster.Listener {
                         partition,
                         commit,
                         outputs.getOrDefault(partition, List.of()),
-                        tornShares.getAuthor(partition))));
+                        findAuthor(partition, commit, repairedTasks))));
     }
 }

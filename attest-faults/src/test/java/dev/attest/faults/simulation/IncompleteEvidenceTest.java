@@ -10,6 +10,7 @@ import dev.attest.control.ControlWriter;
 import dev.attest.control.HaltNote;
 import dev.attest.control.InputRange;
 import dev.attest.control.RecoveryState;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.log.BatchHeader;
 import dev.attest.plan.AcceptanceRequiredException;
@@ -334,6 +335,28 @@ class IncompleteEvidenceTest extends PlanTestBase {
                         assertThat(recovery.recoverDisk(StateDisk.DIRECTORY)).isTrue()))
                 .extracting(Loss::kind)
                 .contains(Loss.Kind.MISSING_IMPORTS);
+    }
+
+    @Test
+    @KnownBug("total after a plan without a loss")
+    void replayAfterAnImportOfTotalsFindsAPaymentWithAnotherAmount() {
+        StateDisk older = machine.getDisk().copy(2);
+        SimulatedPartition payments = environment.getPartition(input, 0);
+        long inputOffset = payments.getOffsets().end();
+        importTotal(500);
+        runWorker();
+        assertThat(processPayment("replaced", 10)).singleElement().asString().contains("\"total_minor\":510,");
+        payments.truncateTo(inputOffset);
+        appendPayment("replaced", 99);
+        changelog.truncateTo(keptEndOffset);
+        machine.replaceDisk(older);
+        publishHaltForLostCommits();
+
+        if (acceptEveryPlan(Recovery::resumeTasks).isEmpty()) {
+            assertThat(processPayment("next", 100))
+                    .as("total after a plan without a loss")
+                    .allMatch(result -> result.contains("\"total_minor\":610,"));
+        }
     }
 
     /** The hold keeps the coordinator from raising the level. */

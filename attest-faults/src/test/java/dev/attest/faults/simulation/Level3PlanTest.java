@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.plan.Loss;
 import dev.attest.recovery.ChangelogSource;
@@ -73,5 +74,19 @@ class Level3PlanTest extends PlanTestBase {
                     .containsEntry(
                             input, readDiskCommit().progress().positions().get(input));
         }
+    }
+
+    @Test
+    @KnownBug("halts after the loss")
+    void newOwnerFindsALostResultBeforeTheLastCommit() {
+        long outputOffset = output.getOffsets().end();
+        processPayment("lost", 1);
+        importTotal(500);
+        runWorker();
+
+        output.truncateTo(outputOffset);
+        runWorker();
+
+        assertThat(environment.readHalts()).as("halts after the loss").containsKey(0);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.control.ControlCodec;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.CompleteTransaction;
@@ -96,6 +97,16 @@ class LostClaimTest extends LoadedFleetTestBase {
 
     @Test
     void ownerWhoseFenceIsLostCommitsNoFork() {
+        assertSingleResultAfterLostFence(/* losesChangelogTail= */ false);
+    }
+
+    @Test
+    @KnownBug("results of one input")
+    void ownerWhoseFenceIsLostWithTheCommitOfItsSuccessorRepeatsNoResult() {
+        assertSingleResultAfterLostFence(/* losesChangelogTail= */ true);
+    }
+
+    private void assertSingleResultAfterLostFence(boolean losesChangelogTail) {
         restartIdleWorker();
         commitInput(0);
         WorkerProcess owner = getFirstProcess();
@@ -113,8 +124,12 @@ class LostClaimTest extends LoadedFleetTestBase {
         runFor(1_000);
         var transactionLog = environment.cluster().getTransactionLog();
         long fenceOffset = transactionLog.getEndOffset();
+        long changelogEnd = getChangelog(0).getOffsets().end();
 
         assertSingleResultAfterTakeover(() -> {
+            if (losesChangelogTail) {
+                getChangelog(0).truncateTo(changelogEnd);
+            }
             transactionLog.truncateTo(
                     fenceOffset, id -> id.getMostSignificantBits() == sessionId.getMostSignificantBits());
             resumeOwner.run();

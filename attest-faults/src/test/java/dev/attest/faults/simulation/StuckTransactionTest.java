@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.recovery.Recovery;
@@ -42,7 +43,15 @@ class StuckTransactionTest extends LoadedFleetTestBase {
     }
 
     @Test
-    void stallNamesTheRemedyIfNoPartitionHasTheLaterTransactionAnyMore() {
+    @KnownBug("running copies")
+    void taskRunsIfNoPartitionHasTheLaterTransactionAnyMore() {
+        loseTheLaterTransactionEverywhere();
+        runFor(120_000);
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING)).as("running copies").isOne();
+    }
+
+    private void loseTheLaterTransactionEverywhere() {
         // A longer run would rotate the session, whose former IDs need no fence.
         startWorkers(1, 0, 1, 4_000);
         producer.stop();
@@ -76,6 +85,11 @@ class StuckTransactionTest extends LoadedFleetTestBase {
         environment.cluster().getOffsetLog().expireOffsets();
         machine.replaceDisk(disk);
         machine.setEnabled(true);
+    }
+
+    @Test
+    void stallNamesTheRemedyIfNoPartitionHasTheLaterTransactionAnyMore() {
+        loseTheLaterTransactionEverywhere();
         List<String> details = new ArrayList<>();
         for (int second = 0; second < 120; second++) {
             runFor(1_000);
@@ -84,9 +98,9 @@ class StuckTransactionTest extends LoadedFleetTestBase {
 
         assertThat(fleet.countCopies(0, PhaseName.RUNNING)).isZero();
         assertThat(details).anyMatch(detail -> detail.contains(Operator.RESTART_ADVICE));
-        transactionLog.moveCoordinator();
+        environment.cluster().getTransactionLog().moveCoordinator();
         runFor(30_000);
-        assertThat(readPartition(output.getName().topic()))
+        assertThat(readPartition(environment.getTopics().outputs().get(0)))
                 .hasSameSizeAs(readPartition(environment.listExternalInputs().get(0)));
     }
 

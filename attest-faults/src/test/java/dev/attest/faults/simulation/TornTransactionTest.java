@@ -446,6 +446,83 @@ class TornTransactionTest extends LoadedFleetTestBase {
         assertThat(results).as("results before and after the deletion").doesNotHaveDuplicates();
     }
 
+    @Test
+    @KnownBug("commit records of the visible result")
+    void readerSeesNoResultOfATornTransaction() {
+        startWorkers(1, 0, taskCount, 10_000);
+        producer.stop();
+        runFor(2_000);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        long changelogEnd = changelog.getOffsets().end();
+        int resultCount = listResults(0).size();
+        producer.appendTo(0);
+
+        stopWorkerAtConflict(false, this::isChangelog);
+
+        assertThat(changelog.readCommitted(changelogEnd))
+                .filteredOn(record -> record.key() == null)
+                .as("commit records of the visible result")
+                .hasSize(listResults(0).size() - resultCount);
+    }
+
+    @Test
+    void tearBeforeTheFirstCheckpointWhoseMarkerIsDeletedHaltsTheTask() {
+        startWorkers(1, 0, taskCount, 0);
+        producer.stop();
+        producer.appendTo(0);
+        stopWorkerAtConflict(false, this::isChangelog);
+        assertThat(listResults(0)).as("results of the torn transaction").isNotEmpty();
+        getOutput().deleteBefore(getOutput().getOffsets().end());
+
+        restartWorker();
+
+        assertThat(listResults(0)).as("results after the deletion").isEmpty();
+        assertThat(readLastHaltReason()).contains("can be torn");
+    }
+
+    /** With one task the output is exclusive, so the aborted records are known to be the task's. */
+    @Test
+    void tearWhoseOutputIndexIsLostIsRepaired() {
+        tearTransactionAndLoseItsIndex();
+
+        assertOneResultPerInput();
+    }
+
+    @Test
+    void tearWhoseIndexOfASharedOutputIsLostHaltsTheTask() {
+        taskCount = 2;
+        tearTransactionAndLoseItsIndex();
+
+        assertThat(readLastHaltReason()).contains("is torn", "the output index of its records in");
+    }
+
+    /** The changelog loses the last record of the transaction before its commit marker arrives. */
+    private void tearTransactionAndLoseItsIndex() {
+        startWorkers(1, 0, taskCount, 10_000);
+        producer.stop();
+        runFor(2_000);
+        SimulatedPartition changelog =
+                environment.getPartition(environment.getTopics().getChangelog(), 0);
+        long startOffset = changelog.getOffsets().end();
+        AtomicBoolean isDecided = new AtomicBoolean();
+        addConflict(true, partition -> {
+            isDecided.set(true);
+            return !isChangelog(partition);
+        });
+        producer.appendTo(0);
+        assertThat(scheduler.runUntil(isDecided::get, RECOVERY_DURATION_MS)).isTrue();
+        fleet.machines().get(0).setEnabled(false);
+        fleet.crashAll(false);
+        changelog.truncateTo(changelog.readUncommitted(startOffset).stream()
+                .filter(record -> OutputIndex.decodeRecord(changelog.getName(), record.key(), record.value()) != null)
+                .findFirst()
+                .orElseThrow()
+                .offset());
+        runFor(1_000);
+        restartWorker();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void operatorRepairsTheTransactionBeforeItsOwnCommit(boolean isChangelogAborted) {

@@ -337,6 +337,11 @@ public final class SimulatedCluster {
         transactionalIds.values().forEach(id -> forgottenProducerIds.add(id.getKafkaProducerId()));
     }
 
+    /** Forgets the producers of earlier calls of {@link #beginTransaction}, as after the expiry of their transactional IDs. */
+    public void forgetForeignProducers() {
+        foreignProducerIds.clear();
+    }
+
     void registerSession(UUID sessionId, @Nullable String applicationId) {
         applicationIdsBySession.put(sessionId, applicationId);
     }

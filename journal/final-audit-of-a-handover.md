@@ -1,0 +1,14 @@
+# A stop of all workers skips the final audit
+
+**Found by** a model tester. All workers got SIGTERM, a broker restarted, and the output expired. 4 of 12 tasks then halted on an intact log. **It is still open** (`ResultAttributionTest#stopOfAllWorkersAuditsEveryResult`).
+
+**Causes.**
+
+- A stopping worker leaves the audit to a task's successor, which is stopping too and never runs it.
+- An acquisition begins an empty transaction, whose marker reaches the task's output within a second. If that follows the final checkpoint, the expiry of this one offset halts the task. The simulation showed that marker. On a real broker, stops one after the other also halted 3 of 12 tasks once, with the attempt below and presumably for this reason.
+
+**Attempt, undone.** A stopping worker audited each task that it released, also to a successor. The checkpoint was written, and the task still halted at the successor's marker. It is also unsafe: the successor's first transaction can have results below the checkpoint's high watermarks and its commit record after the checkpoint. A search for that lost commit would then begin too late.
+
+**Next.** Only a task's present owner may append such a checkpoint. So a stopping worker should finish each acquisition that it has begun, end its empty transactions, and then audit.
+
+**Wrong guess.** That a test needs only two stops in quick succession. A simulated successor finishes its acquisition within milliseconds, so the test holds it back.
