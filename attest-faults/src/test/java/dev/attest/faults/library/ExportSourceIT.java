@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.attest.api.Partitioner;
+import dev.attest.config.AttestConfig;
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlWriter;
+import dev.attest.control.HaltCause;
 import dev.attest.faults.process.CommandResult;
 import dev.attest.harness.cluster.ChildProcess;
 import dev.attest.harness.cluster.ClusterAdmin;
 import dev.attest.harness.cluster.LocalCluster;
+import dev.attest.log.Log;
+import dev.attest.log.Topics;
+import dev.attest.log.kafka.KafkaLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,6 +76,27 @@ class ExportSourceIT {
             assertThat(Partitioner.MURMUR2.selectPartition(new byte[] {'m'}, 7)).isNotZero();
             assertThat(application.getJob().runCommand("get", "m").requireExitCode(0))
                     .contains("\"total_minor\":1,");
+        }
+    }
+
+    /** The consumer group is not ahead, so only the halt shows that the last commit can be a snapshot's. */
+    @Test
+    void getRefusesATaskWhoseRestoreIsUnfinished() {
+        try (var application = startWithOnePayment("restoring")) {
+            application.stopWorker();
+            AttestConfig config = AttestConfig.of(Map.of(
+                    AttestConfig.BOOTSTRAP_SERVERS,
+                    cluster.getBootstrapServers(),
+                    AttestConfig.APPLICATION_ID,
+                    "restoring"));
+            try (Log log = KafkaLog.connect(config, "restoring")) {
+                new ControlWriter(log, Topics.createInternal("restoring").getControl())
+                        .append(new ControlRecord.Halt(0, "its topics were lost", new HaltCause.LostTopics()))
+                        .join();
+            }
+
+            assertThat(application.getJob().runCommand("get", "m").requireExitCode(1))
+                    .contains("the changelog can lack commits of task 0");
         }
     }
 

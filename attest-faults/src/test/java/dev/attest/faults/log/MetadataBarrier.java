@@ -16,14 +16,14 @@ import org.apache.kafka.common.config.ConfigResource;
  * The controller confirms a new topic or setting before the brokers know it. They apply the metadata log in order, so a
  * broker that reports a later change has applied the earlier ones.
  */
-final class MetadataBarrier {
+public final class MetadataBarrier {
     private static final String MARKER_KEY = "max.connections.per.ip";
     private static final AtomicInteger MARKER_VALUE = new AtomicInteger(Integer.MAX_VALUE);
 
     private MetadataBarrier() {}
 
     /** Returns once every broker has applied each change that the controller confirmed before this call. */
-    static void waitForBrokers(Admin admin) {
+    public static void waitForBrokers(Admin admin) {
         String marker = Integer.toString(MARKER_VALUE.decrementAndGet());
         var change = new AlterConfigOp(new ConfigEntry(MARKER_KEY, marker), AlterConfigOp.OpType.SET);
         var allBrokers = new ConfigResource(ConfigResource.Type.BROKER, "");

@@ -11,6 +11,7 @@ import dev.attest.check.PartitioningModel;
 import dev.attest.faults.KnownBug;
 import dev.attest.harness.check.PaymentModel;
 import dev.attest.harness.check.Result;
+import dev.attest.payments.ImportBatch;
 import dev.attest.payments.InputFormat;
 import dev.attest.payments.InputFormats;
 import dev.attest.payments.Payments;
@@ -117,8 +118,10 @@ class InputFormatTest {
         assertThatThrownBy(() -> InputFormats.parseList(formats)).hasMessageContaining(cause);
     }
 
-    @Test
-    void processorMatchesTheCheckerForEverySetOfFormats() {
+    /** A strict task has the rules of release 0.4.0, and accepts unusual JSON only as a named format. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void processorMatchesTheCheckerForEverySetOfFormats(boolean isStrict) {
         Random random = new Random(1);
         int acceptedCount = 0;
         for (int mask = 0; mask < 1 << InputFormat.values().length; mask++) {
@@ -133,7 +136,14 @@ class InputFormatTest {
                 }
             }
             TestDriver driver = createDriver(new InputFormats(startTimes));
-            startTimesByLabel.put(InputFormat.UNUSUAL_JSON.getLabel(), Instant.EPOCH);
+            if (isStrict) {
+                ImportBatch batch = new ImportBatch();
+                batch.addProperty(InputFormats.STRICT_PROPERTY, "true");
+                driver.send(Payments.IMPORTS, null, batch.toByteArray(), 0);
+                driver.processInput();
+            } else {
+                startTimesByLabel.put(InputFormat.UNUSUAL_JSON.getLabel(), Instant.EPOCH);
+            }
             PaymentModel model = new PaymentModel(
                             WINDOW, new PartitioningModel("any", 0, 1), (merchant, id) -> false, merchant -> null)
                     .setFormatStartTimes(startTimesByLabel);

@@ -683,11 +683,12 @@ class RecoveryPlanTest extends PlanTestBase {
                 });
 
         // A repetition after a crash can already be the second run, which prints the loss.
-        createProcess().runCommand(Set.of(), recovery -> recovery.recoverDisk(StateDisk.DIRECTORY));
+        List<Loss> losses = new ArrayList<>();
+        for (int count = 0; count < 2; count++) {
+            losses.addAll(acceptEveryPlan(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY)));
+        }
 
-        assertThat(acceptEveryPlan(recovery -> recovery.recoverDisk(StateDisk.DIRECTORY)))
-                .extracting(Loss::kind)
-                .contains(Loss.Kind.MISSING_IMPORTS);
+        assertThat(losses).extracting(Loss::kind).contains(Loss.Kind.MISSING_IMPORTS);
     }
 
     @Test

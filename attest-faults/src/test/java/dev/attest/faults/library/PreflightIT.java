@@ -1,0 +1,80 @@
+package dev.attest.faults.library;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.attest.faults.KnownBug;
+import dev.attest.faults.process.CommandResult;
+import dev.attest.harness.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code attest preflight} should pass exactly the command lines with which a worker runs. */
+class PreflightIT {
+    private static final String OUTPUT_OPTION = "--output=first-output";
+    private static final String VERDICT = "the verdict of preflight";
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    private static MigratingApplication first;
+
+    @BeforeAll
+    static void runApplication() {
+        cluster = MigratingApplication.startCluster(directory);
+        try (var application = new MigratingApplication(cluster, directory, "first", "first", 1)) {
+            application.startWorker();
+            application.sendPayment(null, "m", "a", 1);
+            application.waitForPublishedOffset(1);
+            application.stopWorker();
+            first = application;
+        }
+    }
+
+    @Test
+    void passesTheUnchangedJob() {
+        first.runCommand("preflight", OUTPUT_OPTION).requireExitCode(0);
+    }
+
+    @Test
+    @KnownBug("Unknown option")
+    void acceptsTheOptionsOfAWorker() {
+        first.runCommand("preflight", OUTPUT_OPTION, "--state-directory=" + directory.resolve("state"))
+                .requireExitCode(0);
+    }
+
+    /** The brokers' {@code transaction.max.timeout.ms} is 900,000. */
+    @Test
+    @KnownBug(VERDICT)
+    void reportsATransactionTimeoutThatTheBrokersRefuse() throws IOException {
+        Path config = Files.writeString(directory.resolve("timeout"), "producer.transaction.timeout.ms=900001");
+
+        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--config=" + config));
+    }
+
+    @Test
+    @KnownBug(VERDICT)
+    void reportsAShorterWindow() {
+        assertReportsProblem(first.runCommand("preflight", OUTPUT_OPTION, "--window=1h"));
+    }
+
+    @Test
+    @KnownBug(VERDICT)
+    void reportsASecondApplicationOnTheSameTopics() {
+        try (var second = new MigratingApplication(cluster, directory, "second", "first", 1)) {
+            assertReportsProblem(second.runCommand("preflight", OUTPUT_OPTION));
+        }
+    }
+
+    private static void assertReportsProblem(CommandResult result) {
+        assertThat(result.output()).containsPattern("(PASSED|FAILED): \\d+ problem");
+        assertThat(result.output()).as(VERDICT).contains("FAILED");
+    }
+}
