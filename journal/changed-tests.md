@@ -194,3 +194,26 @@ The same reviewer read each change that its author named, and replayed none of t
 | The timeout of a damage run grows by each task's largest transfer at the rate limit | Looser, but repeated transfers still fail |
 | The operator repeats imports or corrects fast clocks | Looser, only after the product has advised it or reported the stall |
 | The exclusion for shared outputs, which had never applied | It was wider than its assumption. After this review it also requires that no disk or consumer group has the commits, and that no changelog was trimmed or deleted. It still ignores the write receipt, and also applies after a halt that the control topic has lost |
+
+## After 0.4.0
+
+A model reviewer who wrote none of the changes read every test, oracle and mutation that lost a line, and replayed none of the campaigns' seeds.
+
+| Change | Verdict |
+| --- | --- |
+| `InputFormatTest`'s comparison with the checker ran only with `unusual-json` on | Looser: nothing compared the rules that a task of 0.4.0 replays. Restored, it runs in both modes |
+| `RecoveryPlanTest`'s damaged copy ran its first command without crashes | Looser. Restored: both runs crash, and either can print the loss |
+| `TransferTest`'s stopping owner has four tasks instead of two | Looser in its load, after a failure with its own seed. The assertions are the same. It avoids a real limit: a chunk that needs over 30 s counts as no progress, so the owner stops during that transfer |
+| `TransferTest`'s backlog and firewall, `ChangelogRepairTest`, `SnapshotTest` | As strict. [Their timing follows the run](flaky-tests.md), and each asserts that its fault happened |
+| `QueryIT` repeats the cut | As strict: an old total fails every round, and one round must give 503 |
+| `RegionFailoverTest` accepts a longer window | A changed promise. `StateContextTest` has the refusal of a shorter one, in a restore and a failover |
+| The checker's parser has a rule for Base64 amounts, and one for unusual JSON | New rules of the product, written independently of its parser. Every result is still compared |
+| Random jobs set a drawn delay of 0 explicitly | As strict: they keep their former delay instead of the new default |
+| The exclusion for shared outputs is gone | Stricter |
+| `LogObserver` attributes a repair's commit to the worker that claimed it | No exclusion. It applies only after damage, to a transaction whose index names the repair |
+| `ProfilingDeferralTest` is deleted | With its feature |
+| `UndetectedSlowWorkerTest`, `SnapshotRestoreTest`, the upgrade tests | Stricter, or the same for the next feature level |
+| `KStreamTest`, `PartitioningTest`, `ResponseHandlerTest`, `RestrictedProcessTest`, `StoreFailureTest`, `LauncherTest`, `StuckTransactionTest` and the fixtures | As strict |
+| The mutations | Each removes the same rule. Those that were rewritten were run, and are caught: `change-closed-window`, `erasure-repeat`, `erasure-replay`, `import-confirmation`, `leader-confirmation`, `mirror-writers`, `start-lookback`, `time-floor-end-offset` |
+
+The reviewer also removed 19 fixes whose tests nobody had seen fail. The tests of 17 failed. No test noticed that `attest get` answered during a restore again, or that a changed job got no snapshot; `ExportSourceIT` and `SnapshotAfterChangeTest` now do.
