@@ -311,6 +311,27 @@ class VersionChangeTest {
         assertThat(countKeys(Partitioner.CRC32)).containsOnly("1");
     }
 
+    private static ApplicationBuilder defineWindowCount(boolean hasStage) {
+        return defineJob(job -> {
+            KStream<String, Long> results = job.stream(INPUT)
+                    .windowedBy(TimeWindows.ofSizeAndGrace(ofMinutes(1), ZERO))
+                    .count("minutes")
+                    .toStream();
+            (hasStage ? results.repartition("stage") : results)
+                    .count("total")
+                    .toStream()
+                    .mapValues(String::valueOf)
+                    .to(OUTPUT);
+        });
+    }
+
+    @Test
+    void storeOfAHandlerCannotCrossAStageIfTheProducersUseAnotherHash() {
+        start(defineWindowCount(false));
+        assertThat(countKeys(Partitioner.CRC32)).isEmpty();
+        assertRefused(defineWindowCount(true), "keys would lose their state", "dropStore(\"total\")");
+    }
+
     @Test
     void addedStreamThatBringsTheFirstStageKeepsItsHistory() {
         start(defineRunningCount());

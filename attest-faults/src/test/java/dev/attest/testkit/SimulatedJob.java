@@ -10,6 +10,7 @@ import dev.attest.testkit.simulation.Scheduler;
 import dev.attest.testkit.simulation.SimulatedCluster;
 import dev.attest.testkit.simulation.SimulatedDisk;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -18,19 +19,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker of a job whose records are strings, with access to its cluster and its control topic. */
 final class SimulatedJob {
+    private static final int MAX_RECORD_BYTES = 1 << 20;
+
     final Scheduler scheduler = new Scheduler(1);
     final SimulatedCluster cluster = new SimulatedCluster(scheduler);
     final ControlWriter operator;
 
     private final SimulatedDisk disk = new SimulatedDisk(1);
-    private final ApplicationProgram program;
     private final int taskCount;
+    private ApplicationProgram program;
     private @Nullable DriverWorker worker;
 
     SimulatedJob(Application application, int taskCount) {
         this.taskCount = taskCount;
         program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
-        cluster.createTopics(program.getTopics(), taskCount, 1 << 20);
+        cluster.createTopics(program.getTopics(), taskCount, MAX_RECORD_BYTES);
         operator = new ControlWriter(cluster.connect(), program.getTopics().getControl());
     }
 
@@ -43,6 +46,17 @@ final class SimulatedJob {
         worker = new DriverWorker(program, scheduler, scheduler, cluster, disk);
         settle();
         return worker;
+    }
+
+    /** Restarts the worker with {@code application}, and creates its added topics. */
+    void deployVersion(Application application) {
+        program = new ApplicationProgram(application, TestDriver.APPLICATION_ID);
+        List<String> topics = program.getTopics().listAll();
+        Set<String> existing = cluster.describeTopics(topics).topics().keySet();
+        topics.stream()
+                .filter(topic -> !existing.contains(topic))
+                .forEach(topic -> cluster.createTopic(topic, taskCount, MAX_RECORD_BYTES));
+        restartWorker();
     }
 
     void stopWorker() {

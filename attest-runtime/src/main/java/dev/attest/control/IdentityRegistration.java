@@ -125,7 +125,7 @@ final class IdentityRegistration implements AutoCloseable {
             checkDefinition(agreement);
             checkSettings(agreement);
             keyMoveCheck = new KeyMoveCheck(
-                    topics, agreement.getDefinition(), own, getTaskCount(actual), context.hashSearches());
+                    program, agreement.getDefinition(), own, getTaskCount(actual), context.hashSearches());
         }
         if (!keyMoveCheck.poll()) {
             return;

@@ -17,6 +17,7 @@ import dev.attest.program.Program;
 import dev.attest.program.Retirements;
 import dev.attest.program.Semantics;
 import dev.attest.program.StageOffsets;
+import dev.attest.program.StagedStore;
 import dev.attest.program.TaskAnswer;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.FeatureLevel;
@@ -123,6 +124,11 @@ public final class ApplicationProgram implements Program {
                         .anyMatch(evidence -> !PartitionerEvidence.parseCandidateNames(evidence)
                                 .contains(Partitioner.MURMUR2.name())))
                 .toList();
+    }
+
+    @Override
+    public List<StagedStore> listStagedStores() {
+        return new SemanticsBuilder(application, topics.applicationId()).listStagedStores();
     }
 
     @Override

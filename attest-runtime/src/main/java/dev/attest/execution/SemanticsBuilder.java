@@ -1,8 +1,10 @@
 package dev.attest.execution;
 
 import dev.attest.api.Application;
+import dev.attest.api.EventTimeSpec;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.Partitioning;
+import dev.attest.api.Resource;
 import dev.attest.api.StateLifecycle;
 import dev.attest.api.StoreDescription;
 import dev.attest.api.StoreSpec;
@@ -11,9 +13,14 @@ import dev.attest.api.Topic;
 import dev.attest.api.WindowSpec;
 import dev.attest.api.WindowedSetSpec;
 import dev.attest.program.Semantics;
+import dev.attest.program.StagedStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -111,9 +118,46 @@ final class SemanticsBuilder {
     }
 
     private boolean declaresUse(Application.InputBinding<?, ?> input, String storeName) {
-        return application.eventTime().inputUses().getOrDefault(input.topic(), List.of()).stream()
+        return collectUses(input).stream()
                 .anyMatch(
                         used -> used instanceof StoreSpec store && store.name().equals(storeName));
+    }
+
+    /** Includes the uses of the handlers of the input's timers and windows, which get its keys in the same task. */
+    private Set<Resource> collectUses(Application.InputBinding<?, ?> input) {
+        EventTimeSpec eventTime = application.eventTime();
+        Set<Resource> uses = new HashSet<>();
+        Deque<Resource> pending = new ArrayDeque<>(eventTime.inputUses().getOrDefault(input.topic(), List.of()));
+        while (!pending.isEmpty()) {
+            Resource resource = pending.removeFirst();
+            if (uses.add(resource) && resource instanceof StoreSpec store) {
+                pending.addAll(eventTime.handlerUses().getOrDefault(store.name(), List.of()));
+            }
+        }
+        return uses;
+    }
+
+    /** See {@link dev.attest.program.Program#listStagedStores}. */
+    List<StagedStore> listStagedStores() {
+        return application.inputs().stream()
+                .filter(input -> application.isStage(input) && !isBroadcast(input))
+                .flatMap(stage -> StoreLayout.listSpecs(application).stream()
+                        .filter(spec -> declaresUse(stage, spec.name()))
+                        .map(spec -> new StagedStore(
+                                StoreLayout.getName(spec),
+                                stage.topic().resolveName(applicationId),
+                                listWritingSources(stage))))
+                .toList();
+    }
+
+    private List<String> listWritingSources(Application.InputBinding<?, ?> stage) {
+        return application.inputs().stream()
+                .filter(input -> !application.isStage(input)
+                        && collectUses(input).stream()
+                                .anyMatch(
+                                        used -> used instanceof Topic<?, ?> topic && isSameTopic(topic, stage.topic())))
+                .map(input -> input.topic().resolveName(applicationId))
+                .toList();
     }
 
     private boolean isBroadcast(Application.InputBinding<?, ?> input) {

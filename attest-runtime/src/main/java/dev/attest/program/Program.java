@@ -78,6 +78,9 @@ public interface Program {
     /** Returns the inputs of which {@code progress} shows that murmur2 has not placed their keys. */
     List<String> listInputsWithOtherHash(InputProgress progress);
 
+    /** Returns one entry for each store and each stage that uses it, unless that stage gives its records to every task. */
+    List<StagedStore> listStagedStores();
+
     AppliedSettings getSettings();
 
     /** Starts one task on verified state. Calls no user code. */

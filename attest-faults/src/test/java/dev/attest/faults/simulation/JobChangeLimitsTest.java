@@ -69,10 +69,7 @@ class JobChangeLimitsTest {
                         .addInput(INPUT, store(NAMES))
                         .build(),
                 2);
-        for (int index = 0; index < 20; index++) {
-            String key = "key-" + index;
-            driver.sendToPartition(INPUT, Partitioner.CRC32.selectPartition(key.getBytes(UTF_8), 2), key, "name", 0);
-        }
+        sendKeysByCrc32(driver, INPUT);
         assertRefused(
                 driver,
                 Application.builder()
@@ -80,6 +77,36 @@ class JobChangeLimitsTest {
                         .addInput(INPUT, Processors.forward(STAGE))
                         .addRepartition(STAGE, store(NAMES))
                         .build());
+    }
+
+    @Test
+    @KnownBug("Expecting code to raise a throwable")
+    void removedStageOfAnInputWithAnyPartitionCountThatMovesKeysIsRefused() {
+        Topic<String, String> input = INPUT.withAnyPartitionCount();
+        TestDriver driver = new TestDriver(
+                Application.builder()
+                        .addStore(NAMES)
+                        .addInput(input, Processors.forward(STAGE))
+                        .addRepartition(STAGE, store(NAMES))
+                        .uses(NAMES)
+                        .build(),
+                2);
+        sendKeysByCrc32(driver, input);
+        assertRefused(
+                driver,
+                Application.builder()
+                        .addStore(NAMES)
+                        .addInput(INPUT, store(NAMES))
+                        .uses(NAMES)
+                        .dropTopic(STAGE)
+                        .build());
+    }
+
+    private static void sendKeysByCrc32(TestDriver driver, Topic<String, String> input) {
+        for (int index = 0; index < 20; index++) {
+            String key = "key-" + index;
+            driver.sendToPartition(input, Partitioner.CRC32.selectPartition(key.getBytes(UTF_8), 2), key, "name", 0);
+        }
     }
 
     private static ApplicationBuilder defineCopy() {
