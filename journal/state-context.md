@@ -26,7 +26,7 @@ The coordinator writes the agreed history and the starts to `<application>/conte
 
 Letting each task wait until the agreed history is in the store would need no intent. But a restart during an outage of the store would then stop the job, unless a further control record stated that the write had happened.
 
-A context counts for the changelog that wrote it, and for those that it has replaced on the same cluster. The first version also took other clusters' successors, and so would have applied a store's drop from a failover drill.
+Of each control topic, [only the last epoch](superseded-context.md) counts. A context counts for the changelog that wrote it, and for those that it has replaced on the same cluster. The first version also took other clusters' successors, and so would have applied a store's drop from a failover drill.
 
 ## Cost
 

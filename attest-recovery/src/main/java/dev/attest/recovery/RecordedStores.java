@@ -49,7 +49,7 @@ final class RecordedStores {
     /** Blocks. */
     List<StoredContext> readContexts() {
         if (contexts == null) {
-            contexts = readAll(StoredContext::readAll, "the changes of the job");
+            contexts = readAll(StoredContext::readLatest, "the changes of the job");
         }
         return contexts;
     }

@@ -5,6 +5,7 @@ import dev.attest.objectstore.ObjectStore;
 import dev.attest.plan.Loss;
 import dev.attest.plan.RefusalException;
 import dev.attest.snapshot.StoredChangelog;
+import dev.attest.snapshot.StoredContext;
 import dev.attest.snapshot.StoredErasure;
 import dev.attest.snapshot.StoredTask;
 import dev.attest.store.SnapshotCatalog;
@@ -257,10 +258,12 @@ final class SnapshotLineage {
         predecessors.forEach(changelog -> ids.add(changelog.id()));
         ids.addAll(predecessorIds);
         if (mayHaveLaterPredecessor) {
+            Set<UUID> withdrawnIds = listWithdrawnSuccessors(predecessors.get(0));
             erasures.stream()
                     .filter(erasure -> erasure.replacedChangelogs()
                                     .contains(predecessors.get(0).id())
                             && !erasure.changelogId().equals(currentId)
+                            && !withdrawnIds.contains(erasure.changelogId())
                             && stored.stream()
                                     .noneMatch(changelog -> changelog.id().equals(erasure.changelogId())))
                     .forEach(erasure -> ids.add(erasure.changelogId()));
@@ -272,6 +275,19 @@ final class SnapshotLineage {
                         new ControlRecord.ReplacedChangelog(id)));
         ids.add(currentId);
         addTombstones(log, erasures, ids, tasks);
+    }
+
+    /** Returns the changelogs on other clusters than that of {@code head} and the one that has taken over from it. Blocks. */
+    private Set<UUID> listWithdrawnSuccessors(StoredChangelog head) {
+        try {
+            return StoredContext.readLatest(source.store(), log.getTopics().applicationId()).stream()
+                    .filter(context -> head.isForeign(context.clusterId())
+                            && !head.takeoverClusterId().equals(Optional.of(context.clusterId())))
+                    .map(StoredContext::changelogId)
+                    .collect(Collectors.toSet());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Blocks. */

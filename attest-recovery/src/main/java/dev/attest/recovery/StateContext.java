@@ -233,7 +233,7 @@ final class StateContext {
                 source.findObjection(present.getLast(), collectWindows().values());
         if (conflict != null) {
             throw new RefusalException("the workers cannot continue the other cluster's application: " + conflict
-                    + ". Start them with the job and the window of that cluster. If they are refused, stop them, run"
+                    + ". Start them with the job of that cluster, and the longest window that it has had. If they are refused, stop them, run"
                     + " 'attest reset', and delete their state directories first");
         }
         DefinitionHistory restored =
@@ -246,6 +246,8 @@ final class StateContext {
                 && !(restored.isPrefixOf(present) && present.isPrefixOf(restored))
                 && (hasLevel5() || !restored.isEquivalentTo(present))) {
             addReplacement(restored);
+        } else if (hasLevel5()) {
+            requireLevel5("the snapshots were written at a later feature level than this cluster has, and their adoption");
         }
     }
 
@@ -280,18 +282,22 @@ final class StateContext {
         });
     }
 
-    private void addReplacement(DefinitionHistory restored) {
+    /** Adds the step to level 5 unless the control topic has it. {@code subject} is what needs it, for the refusal. */
+    private void requireLevel5(String subject) {
         if (!control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
             if (control.getRoster().hasWorkerBelow(FeatureLevel.LEVEL_5)) {
                 throw new RefusalException(
-                        "the states have had other definitions than the workers', whose restoration needs"
-                                + " feature level 5. Restart every worker with this release and without max.feature.level, and run"
+                        subject + " needs feature level 5. Restart every worker with this release and without max.feature.level, and run"
                                 + " 'attest upgrade remove --absent'");
             }
             log.addAppend(
                     "raise the feature level to 5, which ends the rollback to an older release",
                     new ControlRecord.Level(FeatureLevel.LEVEL_5));
         }
+    }
+
+    private void addReplacement(DefinitionHistory restored) {
+        requireLevel5("the states have had other definitions than the workers', whose restoration");
         log.addStep("restore " + restored.getLength() + " definition(s) of the states", () -> {
             // A coordinator's proposal can take the epoch first.
             UUID nonce = createId();

@@ -122,6 +122,11 @@ public final class LogMonitor implements AutoCloseable {
                 getDescription().topics().get(program.getTopics().getChangelog()));
     }
 
+    public LogDescription.Topic getControlTopic() {
+        return Objects.requireNonNull(
+                getDescription().topics().get(program.getTopics().getControl().topic()));
+    }
+
     /**
      * Returns the partition count that an output had when the application first used it, or up to which an input needs no
      * {@link InputGrowth} check. Requires {@link #isStarted}.

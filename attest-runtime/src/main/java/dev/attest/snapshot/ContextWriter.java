@@ -6,6 +6,7 @@ import dev.attest.control.DefinitionHistory;
 import dev.attest.control.LogMonitor;
 import dev.attest.runtime.Scheduling;
 import java.net.URI;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +65,8 @@ public final class ContextWriter {
         return new StoredContext(
                 monitor.getDescription().clusterId(),
                 monitor.getChangelog().id(),
+                monitor.getControlTopic().id(),
+                Objects.requireNonNull(control.getAgreement()).getEpoch(),
                 control.getReplacedChangelogs().stream().sorted().toList(),
                 history,
                 isIntent);

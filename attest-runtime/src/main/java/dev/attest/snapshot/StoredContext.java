@@ -17,19 +17,22 @@ import java.util.regex.Pattern;
 /**
  * An application's definitions in the snapshot store, for the restore of a state that precedes the last of them.
  *
+ * @param epoch that of the agreement in the topic {@code controlTopicId} at the time of the write
  * @param isIntent whether it was written before the proposal of the last definition, which can have failed
  */
 public record StoredContext(
         String clusterId,
         UUID changelogId,
+        UUID controlTopicId,
+        int epoch,
         List<UUID> replacedChangelogs,
         DefinitionHistory history,
         boolean isIntent) {
-    private static final Pattern NAME = Pattern.compile(StoredTask.CHANGELOG_ID_PATTERN + "-\\d+(-intent)?");
+    private static final Pattern NAME = Pattern.compile("(" + StoredTask.CHANGELOG_ID_PATTERN + "-){2}\\d+(-intent)?");
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Encoded(
-            String clusterId, UUID changelogId, List<UUID> replacedChangelogs, byte[] history, boolean isIntent) {}
+            String clusterId, UUID changelogId, UUID controlTopicId, int epoch, List<UUID> replacedChangelogs, byte[] history, boolean isIntent) {}
 
     private static final RecordCodec<Encoded> CODEC = new RecordCodec<>(Encoded.class);
 
@@ -40,13 +43,16 @@ public record StoredContext(
     /** Blocks. */
     public void writeTo(ObjectStore store, String applicationId) throws IOException {
         store.putObject(
-                formatPrefix(applicationId) + changelogId + "-" + history.getLength() + (isIntent ? "-intent" : ""),
+                formatPrefix(applicationId) + changelogId + "-" + controlTopicId + "-" + epoch + (isIntent ? "-intent" : ""),
                 ObjectContent.fromBytes(CODEC.encode(
-                        new Encoded(clusterId, changelogId, replacedChangelogs, history.encode(), isIntent))));
+                        new Encoded(clusterId, changelogId, controlTopicId, epoch, replacedChangelogs, history.encode(), isIntent))));
     }
 
-    /** Blocks. */
-    public static List<StoredContext> readAll(ObjectStore store, String applicationId) throws IOException {
+    /**
+     * Returns the contexts of the last epoch of each changelog and control topic. An earlier one can have a longer history, which
+     * a failover or a restore has replaced. Blocks.
+     */
+    public static List<StoredContext> readLatest(ObjectStore store, String applicationId) throws IOException {
         String prefix = formatPrefix(applicationId);
         List<StoredContext> contexts = new ArrayList<>();
         for (Map.Entry<String, Long> object : store.listObjects(prefix).entrySet()) {
@@ -58,6 +64,8 @@ public record StoredContext(
                 contexts.add(new StoredContext(
                         encoded.clusterId,
                         encoded.changelogId,
+                        encoded.controlTopicId,
+                        encoded.epoch,
                         encoded.replacedChangelogs,
                         DefinitionHistory.decode(encoded.history),
                         encoded.isIntent));
@@ -70,7 +78,13 @@ public record StoredContext(
                         e);
             }
         }
-        return contexts;
+        return contexts.stream()
+                .filter(context -> contexts.stream().noneMatch(context::isSupersededBy))
+                .toList();
+    }
+
+    private boolean isSupersededBy(StoredContext other) {
+        return changelogId.equals(other.changelogId) && controlTopicId.equals(other.controlTopicId) && epoch < other.epoch;
     }
 
     /**

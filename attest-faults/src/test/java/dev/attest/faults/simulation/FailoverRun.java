@@ -88,7 +88,22 @@ final class FailoverRun {
                 new SimulatedBucket());
     }
 
+    /** Returns a template like that of {@link #createTemplate}, with its bucket, whose workers support at most {@code level}. */
+    static Environment limitFeatureLevel(Environment template, FeatureLevel level) {
+        return new Environment(
+                template.scheduler(),
+                drawScenario(template.scheduler(), 1, level),
+                template.cluster(),
+                template.workload(),
+                template.recorder(),
+                template.bucket());
+    }
+
     private static Scenario drawScenario(Scheduler scheduler, int taskCount) {
+        return drawScenario(scheduler, taskCount, FeatureLevel.LATEST);
+    }
+
+    private static Scenario drawScenario(Scheduler scheduler, int taskCount, FeatureLevel maxLevel) {
         Scenario drawn = Scenario.draw(scheduler, 1);
         WorkerSettings settings = drawn.settings();
         return new Scenario(
@@ -108,7 +123,7 @@ final class FailoverRun {
                         10_000,
                         settings.truncationDelayMs(),
                         settings.logCheckIntervalMs(),
-                        FeatureLevel.LATEST),
+                        maxLevel),
                 drawn.storeOptions(),
                 1 << 20,
                 Math.min(10, drawn.maxLatencyMs()),

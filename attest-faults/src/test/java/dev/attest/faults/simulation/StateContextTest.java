@@ -25,6 +25,7 @@ import dev.attest.runtime.SnapshotSettings;
 import dev.attest.runtime.Stall;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
+import dev.attest.store.FeatureLevel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -402,9 +403,9 @@ class StateContextTest {
         getOutput().deleteBefore(getOutput().getOffsets().end());
     }
 
-    private void eraseKey() {
+    private static void eraseKey(VersionedRegion target) {
         ErasureSteps.eraseSubject(
-                first.region.createProcess(), VersionedRegion.KEY.getBytes(UTF_8), Duration.ofMinutes(3));
+                target.region.createProcess(), VersionedRegion.KEY.getBytes(UTF_8), Duration.ofMinutes(3));
     }
 
     /** Returns the losses of a recovery from a disk that precedes an erasure. */
@@ -413,7 +414,7 @@ class StateContextTest {
         first.stopWorker();
         StateDisk olderDisk = first.machine.getDisk().copy(1);
         first.startWorker();
-        eraseKey();
+        eraseKey(first);
         first.loseBothTopics();
         first.machine.replaceDisk(olderDisk);
         first.startWorker();
@@ -455,7 +456,7 @@ class StateContextTest {
         first.runVersion();
         long lossOffset = getOutput().getOffsets().end();
         first.processRecord();
-        eraseKey();
+        eraseKey(first);
         first.processRecord();
         first.loseControlTopic();
         first.recover();
@@ -475,12 +476,16 @@ class StateContextTest {
         assertThat(first.processRecord()).isEqualTo("[2]");
     }
 
-    private void failOver(VersionedRegion second) {
+    private void copyTopics(VersionedRegion second) {
         first.stopWorker();
         SimulatedMirror mirror = new SimulatedMirror(first.region.getCluster(), second.region.getCluster());
         first.region.listMirroredPartitions().forEach(partition -> mirror.copyRecords(partition, Long.MAX_VALUE));
         second.runFor(5_000);
         second.region.isMirrorFirst = true;
+    }
+
+    private void failOver(VersionedRegion second) {
+        copyTopics(second);
         assertThat(second.restore(/* isFailover= */ true)).isEmpty();
     }
 
@@ -510,6 +515,56 @@ class StateContextTest {
         failOver(second);
 
         assertThat(second.processRecord()).isEqualTo("[11, 11]");
+    }
+
+    @Test
+    void waitingRegionsOwnHistoryDoesNotReturnInALaterRecovery() {
+        first.runVersion();
+        takeLastSnapshot();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+        second.startWorker(HELD_INPUT);
+        failOver(second);
+        second.runVersion(HELD_INPUT, EXTRA_STORE);
+
+        second.loseControlTopic();
+        assertThat(second.recover()).isEmpty();
+        second.startWorker(HELD_INPUT, EXTRA_STORE);
+
+        assertThat(second.processRecord()).isEqualTo("[21, 11]");
+    }
+
+    @Test
+    void failoverIsRefusedWhileAWorkerCannotReadTheSnapshotsLevel() {
+        first.runVersion();
+        takeLastSnapshot();
+        VersionedRegion second = new VersionedRegion(FailoverRun.limitFeatureLevel(template, FeatureLevel.LEVEL_4));
+        second.startWorker(HELD_INPUT);
+
+        assertThatThrownBy(() -> failOver(second)).hasMessageContaining("needs feature level 5");
+        assertThat(bucket.objects.keySet()).noneMatch(key -> key.endsWith(".takeover"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureOfASuccessorWithoutSnapshotsAppliesUnlessItsTakeoverWasWithdrawn(boolean isWithdrawn) {
+        first.runVersion();
+        takeLastSnapshot();
+        VersionedRegion second = new VersionedRegion(template);
+        second.startWorker(HELD_INPUT);
+        failOver(second);
+        eraseKey(second);
+        second.stopWorker();
+        String prefix = second.region.getChangelogId() + "/";
+        bucket.objects.keySet().removeIf(key -> key.contains(prefix) || (isWithdrawn && key.endsWith(".takeover")));
+        VersionedRegion third = new VersionedRegion(template);
+        third.startWorker(HELD_INPUT);
+
+        copyTopics(third);
+        third.restore(/* isFailover= */ true);
+
+        assertThat(third.processRecord()).isEqualTo(isWithdrawn ? "[11]" : "[1]");
     }
 
     @Test
