@@ -257,7 +257,7 @@ final class SnapshotLineage {
         Set<UUID> ids = new LinkedHashSet<>();
         predecessors.forEach(changelog -> ids.add(changelog.id()));
         ids.addAll(predecessorIds);
-        if (mayHaveLaterPredecessor) {
+        if (mayHaveLaterPredecessor && !erasures.isEmpty()) {
             Set<UUID> withdrawnIds = listWithdrawnSuccessors(predecessors.get(0));
             erasures.stream()
                     .filter(erasure -> erasure.replacedChangelogs()

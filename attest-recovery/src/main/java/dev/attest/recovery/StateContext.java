@@ -247,7 +247,8 @@ final class StateContext {
                 && (hasLevel5() || !restored.isEquivalentTo(present))) {
             addReplacement(restored);
         } else if (hasLevel5()) {
-            requireLevel5("the snapshots were written at a later feature level than this cluster has, and their adoption");
+            requireLevel5(
+                    "the snapshots were written at a later feature level than this cluster has, and their adoption");
         }
     }
 
@@ -286,9 +287,9 @@ final class StateContext {
     private void requireLevel5(String subject) {
         if (!control.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
             if (control.getRoster().hasWorkerBelow(FeatureLevel.LEVEL_5)) {
-                throw new RefusalException(
-                        subject + " needs feature level 5. Restart every worker with this release and without max.feature.level, and run"
-                                + " 'attest upgrade remove --absent'");
+                throw new RefusalException(subject
+                        + " needs feature level 5. Restart every worker with this release and without max.feature.level, and run"
+                        + " 'attest upgrade remove --absent'");
             }
             log.addAppend(
                     "raise the feature level to 5, which ends the rollback to an older release",

@@ -32,7 +32,13 @@ public record StoredContext(
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Encoded(
-            String clusterId, UUID changelogId, UUID controlTopicId, int epoch, List<UUID> replacedChangelogs, byte[] history, boolean isIntent) {}
+            String clusterId,
+            UUID changelogId,
+            UUID controlTopicId,
+            int epoch,
+            List<UUID> replacedChangelogs,
+            byte[] history,
+            boolean isIntent) {}
 
     private static final RecordCodec<Encoded> CODEC = new RecordCodec<>(Encoded.class);
 
@@ -43,9 +49,16 @@ public record StoredContext(
     /** Blocks. */
     public void writeTo(ObjectStore store, String applicationId) throws IOException {
         store.putObject(
-                formatPrefix(applicationId) + changelogId + "-" + controlTopicId + "-" + epoch + (isIntent ? "-intent" : ""),
-                ObjectContent.fromBytes(CODEC.encode(
-                        new Encoded(clusterId, changelogId, controlTopicId, epoch, replacedChangelogs, history.encode(), isIntent))));
+                formatPrefix(applicationId) + changelogId + "-" + controlTopicId + "-" + epoch
+                        + (isIntent ? "-intent" : ""),
+                ObjectContent.fromBytes(CODEC.encode(new Encoded(
+                        clusterId,
+                        changelogId,
+                        controlTopicId,
+                        epoch,
+                        replacedChangelogs,
+                        history.encode(),
+                        isIntent))));
     }
 
     /**
@@ -84,7 +97,9 @@ public record StoredContext(
     }
 
     private boolean isSupersededBy(StoredContext other) {
-        return changelogId.equals(other.changelogId) && controlTopicId.equals(other.controlTopicId) && epoch < other.epoch;
+        return changelogId.equals(other.changelogId)
+                && controlTopicId.equals(other.controlTopicId)
+                && epoch < other.epoch;
     }
 
     /**
