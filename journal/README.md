@@ -37,6 +37,17 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A producer changes from seconds to milliseconds](timestamps-in-seconds.md)
 - [Retries were accepted again before a task had learned its partitioner](unlearned-partitioner.md)
 - [Fast brokers still expired the window](worker-clock-majority.md)
+- [Without a majority, a fast owner trusted its own clock](clock-without-majority.md)
+- [A decimal of Kafka Connect was accepted with another amount](connect-decimal.md)
+- [The dead letter of an undecoded record lacked its header](dead-letter-of-an-undecoded-record.md)
+- [Each task kept its last record](last-record-on-the-heap.md)
+- [The lookback took timestamps in seconds for expired](lookback-invalid-timestamps.md)
+- [Four limits of time and absence that remain](remaining-time-limits.md)
+- [One record's timestamp for `restorePair` stopped every worker](restored-pair-timestamp.md)
+- [A retry on a slow disk never ended](retry-waits-again.md)
+- [A start time matched a transaction marker](start-at-transaction-marker.md)
+- [Three kinds of valid payment were rejected](unusual-json.md)
+- [Wrapped keys made separate merchants without a report](wrapped-keys.md)
 
 </details>
 
@@ -74,6 +85,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A run of version 1 was trusted on its manifest](unlabeled-runs.md)
 - [A bad sector stopped its task for good](unreadable-block.md)
 - [Wipes blocked the running tasks](wipe-blocks-running-tasks.md)
+- [A restart reset the count that triggers a changelog rewrite](retained-bytes-after-restart.md)
+- [Prefetches were limited for each task, but not for the worker](unbudgeted-prefetches.md)
 
 </details>
 
@@ -116,6 +129,10 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Slow reads from tiered storage](tiered-reads.md)
 - [Timeouts did not grow](timeouts-that-did-not-grow.md)
 - [Workers refused a topic that had just been created](topic-unknown-to-brokers.md)
+- [A fetch that outlasted the longest timeout was repeated at the same size](fetches-on-a-slow-link.md)
+- [Full batches grew beyond the limit at the broker](recompressed-batches.md)
+- [Brokers that had lost their controller were believed](stale-brokers.md)
+- [zstd input of level 20 to 22 halted a task without a temporary directory](zstd-window-without-native-code.md)
 
 </details>
 
@@ -172,6 +189,12 @@ Each file is one design decision or one bug: the problem, the options with their
 - [`status` showed "input lag 0" for an unknown lag](unknown-lag.md)
 - [A broker that no worker reached caused evictions](unreachable-leader.md)
 - [A stalled release had no reported cause](unreported-release.md)
+- [Full disks deleted every complete copy](full-disks-deleted-copies.md)
+- [A hanging worker kept its tasks during a broker's outage](hang-during-an-outage.md)
+- [The launcher's JVM options](launcher-options.md)
+- [The maximum of a timeout stopped all processing](maximum-durations.md)
+- [A slow worker kept its tasks unless a probe showed why](slow-workers-without-a-cause.md)
+- [Three stalls without a fix](stalls-that-stay.md)
 
 </details>
 
@@ -216,6 +239,16 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A slow standby was wiped without end](truncation-passed-standby.md)
 - [Results of lost commits were taken for another producer's](unattributed-results.md)
 - [A tear of an older release went unnoticed](unindexed-tear.md)
+- [An audit waited for changelog offsets that were lost](audit-beyond-changelog-end.md)
+- [A stop of all workers skips the final audit](final-audit-of-a-handover.md)
+- [Another application's forgotten producer halts every task](forgotten-foreign-producer.md)
+- [A lost output index hides a tear](lost-index-hides-tear.md)
+- [No client can hide a tear from readers](readers-of-a-torn-transaction.md)
+- [The model missed a commit that an operator had repaired](repair-unknown-to-the-model.md)
+- [An aborted first commit made every acquisition read the whole output](search-from-offset-zero.md)
+- [A concurrent first start left the state flag cleared](state-flag-cleared-by-first-start.md)
+- [A tear before the first audit checkpoint](tear-before-first-checkpoint.md)
+- [A truncated changelog explained every result](truncated-output-indexes.md)
 
 </details>
 
@@ -226,6 +259,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Ways on after the log is damaged](operator-recovery.md)
 - [Input positions in a recovery](recovery-positions.md)
 - [Five cases that no evidence decides](undecidable-cases.md)
+- [A state carries its context](state-context.md)
 
 <details><summary>Further entries</summary>
 
@@ -267,6 +301,14 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A truncation failed a command's read of the changelog](truncation-during-a-command.md)
 - [A restore on a mirror did not check the old results](unchecked-results-on-a-mirror.md)
 - [`verify` missed a commit whose marker was delayed](verify-delayed-marker.md)
+- [A grown import topic had no recovery](grown-import-topic.md)
+- [A changed store blocked every restore and failover](lost-definitions.md)
+- [A lost control topic made a job read the input before its start](lost-start-position.md)
+- [A recovery undid a confirmed erasure](recovered-erasures.md)
+- [A replay across a removed input lost its records](replay-across-removal.md)
+- [A reseed accepted another task count](reseed-task-count.md)
+- [A restore shortened the window](shortened-window.md)
+- [`verify` passed a task whose added partition had lost records](unread-added-partitions.md)
 
 </details>
 
@@ -369,6 +411,13 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A takeover began beside a producer that it had not fenced](unidentified-old-producer.md)
 - [An unread handover started a recreated input](unread-handover-of-former-input.md)
 - [A backup of 0.2.0 was restored into a shorter window](window-of-version-1-backup.md)
+- [A cut-over refused a correct backup of a grown input](cutover-order-of-a-grown-input.md)
+- [The restore of an export missed an import in a former import topic](export-of-another-import-topic.md)
+- [An import failed behind a broker that still confirmed writes](import-behind-slow-broker.md)
+- [A killed import could not be abandoned](import-stayed-open.md)
+- [A move to a new input lost one expired payment](move-past-one-expired-payment.md)
+- [Going back to a replaced application undid its successor's erasure](resume-after-reset.md)
+- [The check of a former input ended silently](retired-input-check-ended.md)
 
 </details>
 
@@ -377,6 +426,9 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Snapshots: what counts, and what may be deleted](snapshots.md)
 - [More input partitions without more tasks](input-growth.md)
 - [Preflight, the chart and the autoscaling signal](deployment.md)
+- [The definition records what the state means](definition-semantics.md)
+- [An erasure has a position](erasure-position.md)
+- [Which changelog of a store is this application's?](snapshot-lineage.md)
 
 <details><summary>Further entries</summary>
 
@@ -385,6 +437,39 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Dropping and migrating stores](job-changes.md)
 - [Failover to a mirror](region-failover.md)
 - [Start positions](start-positions.md)
+- [An added time to live expired a whole store](added-time-to-live.md)
+- [A changed Serde misread the stored bytes](changed-serde.md)
+- [Another session gap silenced every existing key](changed-session-gap.md)
+- [A merger made windows lose records](combining-switch.md)
+- [Concurrent erasures share a batch](concurrent-erasures.md)
+- [A cut S3 response counted as complete](cut-s3-response.md)
+- [Erased data that stayed, and a tombstone that was not stored](erased-data-that-stayed.md)
+- [An erasure among the results of a failover](erasure-after-failover.md)
+- [An import and a check after an erasure](erasure-and-other-commands.md)
+- [A large erasure is deleted in pages](erasure-in-pages.md)
+- [An expired tail hid lost payments](expired-tail.md)
+- [Checking `--mirror-first`](false-mirror-first.md)
+- [A directory marker blocked a restore](foreign-object-below-erasures.md)
+- [A restore selected another environment's snapshots](foreign-snapshots.md)
+- [A restore applied another application's erasure](foreign-tombstone.md)
+- [`attest get` answered from a snapshot that was not replayed](get-during-restore.md)
+- [A repeated import counted twice after a failover](import-repeated-after-failover.md)
+- [The snapshot after an import came late, or not at all](late-snapshot-after-import.md)
+- [Broken pages in the distribution, and wrong alert rules](manual-and-alerts.md)
+- [Mirrored group offsets halted the second region](mirrored-group-offsets.md)
+- [An outdated replica of the store lost an import without a plan](outdated-store-replica.md)
+- [An import failed with the refusal of another cluster](refusal-of-a-former-import-topic.md)
+- [A restore held the input since its snapshot on the heap](restore-memory.md)
+- [A restore waited for a day at a halted task](restore-waits-at-halt.md)
+- [A restore misjudged whether the job has a stage](restored-stage.md)
+- [A failover took another application's results into its state](shared-output-in-a-failover.md)
+- [A shorter grace period lost the windows that feed others](shorter-grace-period.md)
+- [A restore needed a worker that was refused](snapshot-as-evidence.md)
+- [An added stage moved keys away from their state](stage-before-a-store.md)
+- [Removals after which no task ran](stage-removal-waits.md)
+- [A secret with a slash was logged](store-uri-secret.md)
+- [A table on a topic that was already an input stayed empty](table-read-differently.md)
+- [Payments without a timestamp got two results in a failover](untimed-payments-on-a-mirror.md)
 
 </details>
 
@@ -396,6 +481,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Timers, windows and times to live](event-time.md)
 - [The DSL](dsl.md)
 - [A join used an earlier row after a compaction](compacted-rows.md)
+- [Handler delays: closing windows later without migrating them](handler-delays.md)
 
 <details><summary>Further entries</summary>
 
@@ -454,6 +540,24 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Another input expired the entries of an untimed input](untimed-store-time.md)
 - [A window's result had no fixed position in the next stage](window-results-in-a-stage.md)
 - [An added stage dropped records of a stage with writers of two depths](writer-depths-after-added-stage.md)
+- [Added tables and streams started at the task's time](added-operator-time.md)
+- [The default maximum delay is 5 s](default-max-delay.md)
+- [The maximum delay did not cover a task's other partitions](empty-partition-of-a-task.md)
+- [An extractor did not set the time of a topic that the job writes](extractor-behind-a-topic.md)
+- [A global join missed the row of the record's own timestamp](global-row-of-the-same-time.md)
+- [The results of an inner join were late for the following windows](inner-join-results-late.md)
+- [A partial aggregate above 1 MB halted its task](large-partial-aggregate.md)
+- [`merge` discarded `sideOutputLateData`](late-output-before-merge.md)
+- [A combiner wrote a key's late records to every partition](late-records-of-a-combiner.md)
+- [`merge` of a source and a stage gave a key two states](merge-of-two-hashes.md)
+- [A task with few keys accepted a moved key](moved-key-with-few-keys.md)
+- [Wrong results of operators that have no fix yet](open-operator-bugs.md)
+- [A canary that ordered the stages gave no results](ordering-canary.md)
+- [A version that ordered a stage reordered a key's results](ordering-switch.md)
+- [Window results were late behind a topic of the same job](roll-up-through-topic.md)
+- [A rollback kept the time of a removed operator](rollback-stream-time.md)
+- [The maximum delay did not cover other producers of a stage](shared-stage-topic.md)
+- [A skipped session silenced its key](skipped-session.md)
 
 </details>
 
@@ -479,6 +583,9 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A query stopped workers, and a failed loop did not](query-stopped-workers.md)
 - [A query missed live entries of a stage's store](query-time-behind-a-stage.md)
 - [A query that scanned a slow disk was never abandoned](scan-not-abandoned.md)
+- [`attest get` missed the totals of a grown changelog](get-after-changelog-growth.md)
+- [A query could miss a result that its caller had read](query-missed-a-result.md)
+- [A query function of over a second never succeeded](slow-query-function.md)
 
 </details>
 
@@ -495,6 +602,10 @@ Each file is one design decision or one bug: the problem, the options with their
 - [At feature level 1, a restart changed results](level-1-attributes.md)
 - [The rollback of an output's partitioning halted a healthy task](output-partitioning-rollback.md)
 - [A recreated input was skipped at feature level 1](recreated-input-at-level-1.md)
+- [A canary ended the rollback](canary-raised-the-level.md)
+- [An outage let the canaries' partitioner take effect](canary-with-wrong-partitioner.md)
+- [A restart during an upgrade forgot a correction of timestamps](correction-at-level-3.md)
+- [A setting's start time halted tasks for good](setting-start-halted-tasks.md)
 
 </details>
 
@@ -524,6 +635,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [The real commit sequence in the simulation](simulated-producer.md)
 - [Three false positives of the simulation](simulation-false-positives.md)
 - [Six mutations survived, and the epoch test ended early](surviving-mutations.md)
+- [Tests that failed now and then](flaky-tests.md)
 
 </details>
 
