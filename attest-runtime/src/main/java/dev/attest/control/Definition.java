@@ -109,11 +109,12 @@ public record Definition(
                 && SemanticsCheck.findConflict(agreed, this) == null;
     }
 
-    /** A task that orders a stage waits for the promises of all others. */
+    /** A task that orders a stage waits for the promises of all others, and one that delays handlers for their common time. */
     private boolean hasOtherOrder(Definition other) {
         return semantics != null
                 && other.semantics != null
-                && semantics.hasOrderedStages() != other.semantics.hasOrderedStages();
+                && (semantics.hasOrderedStages() != other.semantics.hasOrderedStages()
+                        || semantics.hasHandlerDelays() != other.semantics.hasHandlerDelays());
     }
 
     private Definition removeOutputs() {
@@ -183,7 +184,7 @@ public record Definition(
             changes.add("declares other drops or migrations");
         }
         if (hasOtherOrder(previous)) {
-            changes.add("changes whether stages are ordered");
+            changes.add("changes whether stages are ordered or handlers are delayed");
         } else if (changes.isEmpty() && !Objects.equals(semantics, previous.semantics)) {
             changes.add("records the formats of the stores");
         }

@@ -63,6 +63,8 @@ final class SemanticsBuilder {
         }
         return new Semantics(
                 application.hasOrderedStages(),
+                application.hasOrderedStages()
+                        && !application.eventTime().handlerDelays().isEmpty(),
                 stores,
                 List.copyOf(tables),
                 WindowDeferrals.selectDeferred(application.lifecycle().migrations()).stream()

@@ -7,11 +7,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the state of an application means, beyond the names of its parts ({@code journal/definition-semantics.md}).
  *
+ * @param hasHandlerDelays whether it has ordered stages and delayed handlers, whose start all tasks must agree on
  * @param stores how the application reads each store, under the name in its definition, and each former store that it migrates
  * @param deferredWindows the former stores whose migration needs a time that all tasks agree on
  */
 public record Semantics(
-        boolean hasOrderedStages, SortedMap<String, Store> stores, List<Table> tables, List<String> deferredWindows) {
+        boolean hasOrderedStages,
+        boolean hasHandlerDelays,
+        SortedMap<String, Store> stores,
+        List<Table> tables,
+        List<String> deferredWindows) {
     /**
      * The meaning of one store's entries.
      *

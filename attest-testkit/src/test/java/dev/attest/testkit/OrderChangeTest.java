@@ -10,6 +10,7 @@ import dev.attest.api.ApplicationBuilder;
 import dev.attest.api.InputMode;
 import dev.attest.api.Partitioner;
 import dev.attest.api.Processors;
+import dev.attest.api.TimerSpec;
 import dev.attest.api.Topic;
 import dev.attest.api.TransientException;
 import dev.attest.api.WindowSpec;
@@ -90,10 +91,27 @@ class OrderChangeTest {
 
     @Test
     void canaryThatOrdersTheStageDelaysNoResult() {
-        deployment.deploy(defineRelay(STAGE).build(), 0, 1, 2);
+        assertEachStepGivesResults(defineRelay(STAGE).build(), createOrderedRelay(STAGE));
+    }
+
+    @Test
+    void canaryWithTheFirstHandlerDelayDelaysNoResult() {
+        assertEachStepGivesResults(createRelayWithTimers(Duration.ZERO), createRelayWithTimers(Duration.ofSeconds(1)));
+    }
+
+    private Application createRelayWithTimers(Duration handlerDelay) {
+        TimerSpec<String> timers = TimerSpec.of("timers", Serdes.String());
+        return defineRelay(STAGE)
+                .addTimers(timers, task -> (key, timeMs) -> {})
+                .delayHandler(timers, handlerDelay)
+                .build();
+    }
+
+    private void assertEachStepGivesResults(Application former, Application next) {
+        deployment.deploy(former, 0, 1, 2);
         List<String> expected = new ArrayList<>();
         for (int worker = 0; worker < 3; worker++) {
-            deployment.deploy(createOrderedRelay(STAGE), worker);
+            deployment.deploy(next, worker);
             deployment.scheduler.runFor(60_000);
             deployment.sendToAll("input", "record " + worker, 1_000L * worker);
             deployment.settle();
