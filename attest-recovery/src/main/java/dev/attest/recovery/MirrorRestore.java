@@ -76,8 +76,7 @@ final class MirrorRestore {
         if (!log.getControl().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
             MirroredTask first = tasks.get(0);
             if (!log.followsLostControlTopic(first.getPartition())) {
-                throw new RefusalException(
-                        "a failover needs feature level 4 on this cluster; see 'attest upgrade status'");
+                throw new RefusalException("a failover needs feature level 4 on this cluster; see 'attest upgrade'");
             }
             // Workers that find evidence of an earlier run halt at the lowest level.
             ControlRestoration.restoreFeatureLevel(

@@ -184,10 +184,9 @@ public final class ErasureCall {
     }
 
     private boolean isExpired(Erasure request) {
-        ErasureTerms terms = caller.control().getErasures().findTerms(request.id());
-        return (terms == null || terms.expiryMs() <= caller.clock().getEpochMs())
-                && IntStream.range(0, caller.taskCount())
-                        .allMatch(task -> caller.control().getErasures().isReported(task, request.id()));
+        return caller.control()
+                .getErasures()
+                .isExpired(request.id(), caller.taskCount(), caller.clock().getEpochMs());
     }
 
     public List<Integer> listPendingTasks() {

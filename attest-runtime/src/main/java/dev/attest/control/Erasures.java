@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The erasure records of a prefix of the control topic. One thread applies records; any thread reads. */
@@ -67,6 +68,13 @@ public final class Erasures {
 
     public boolean isReported(int partition, UUID requestId) {
         return reports.getOrDefault(partition, Set.of()).contains(requestId);
+    }
+
+    /** Returns whether every task has reported the request, and its caller no longer needs it. One without terms has no expiry time. */
+    public boolean isExpired(UUID requestId, int taskCount, long epochMs) {
+        ErasureTerms terms = findTerms(requestId);
+        return (terms == null || terms.expiryMs() <= epochMs)
+                && IntStream.range(0, taskCount).allMatch(task -> isReported(task, requestId));
     }
 
     /** Returns the task's tombstones by their IDs. */

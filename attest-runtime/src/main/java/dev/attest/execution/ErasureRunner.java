@@ -147,7 +147,7 @@ final class ErasureRunner implements ErasureQueue {
                 : new Stall(
                         Stall.Cause.UPGRADE_PENDING,
                         "an erasure has too many entries for one commit, and needs feature level 5."
-                                + " 'attest upgrade status' shows what that waits for",
+                                + " 'attest upgrade' shows what that waits for",
                         nowMs - oversizedSinceMs);
     }
 

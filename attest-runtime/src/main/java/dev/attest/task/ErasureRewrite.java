@@ -1,8 +1,9 @@
 package dev.attest.task;
 
+import dev.attest.objectstore.ObjectStores;
 import dev.attest.store.CommitPoint;
 import dev.attest.store.InputProgress;
-import dev.attest.store.SnapshotCatalog;
+import java.net.URI;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +19,16 @@ final class ErasureRewrite {
     private static final long NONE = -1;
 
     private final long idleTimeoutMs;
+
+    /** A directory store shortens the changelog only if it is declared as shared and a second worker has read it. */
+    private final boolean hasObjectStore;
+
     private long streamTimeMs = Long.MIN_VALUE;
     private long idleSinceMs;
 
-    ErasureRewrite(long idleTimeoutMs, long nowMs) {
+    ErasureRewrite(long idleTimeoutMs, @Nullable URI snapshotStore, long nowMs) {
         this.idleTimeoutMs = idleTimeoutMs;
+        hasObjectStore = snapshotStore != null && !ObjectStores.isDirectory(snapshotStore);
         idleSinceMs = nowMs;
     }
 
@@ -35,9 +41,9 @@ final class ErasureRewrite {
         return last.header().rebuildStart().sequence() <= sequence ? sequence : NONE;
     }
 
-    /** Returns whether the changelog has erased entries, no snapshot will replace them, and stream time has stopped. */
+    /** Returns whether the changelog has erased entries, no snapshot is certain to replace them, and stream time has stopped. */
     boolean isDue(@Nullable CommitPoint last, long nowMs) {
-        if (last == null) {
+        if (last == null || hasObjectStore) {
             return false;
         }
         InputProgress progress = last.header().progress();
@@ -49,7 +55,7 @@ final class ErasureRewrite {
             return false;
         }
         idleSinceMs = nowMs;
-        return findRetainedSequence(last) != NONE && progress.fields().findField(SnapshotCatalog.FIELD.tag()) == null;
+        return findRetainedSequence(last) != NONE;
     }
 
     /** Returns {@code progress} with the attribute of the commit that follows {@code last}. */

@@ -77,12 +77,12 @@ final class TaskErasures {
         this.partition = partition;
         this.store = store;
         this.queue = queue;
-        rewrite = new ErasureRewrite(context.settings().truncationDelayMs(), host.getNowMs());
         this.context = context;
         this.host = host;
         control = context.ownership().control();
         SnapshotCatalog catalog = progress.findField(SnapshotCatalog.FIELD);
         URI ownUri = context.snapshots().getSettings().store();
+        rewrite = new ErasureRewrite(context.settings().truncationDelayMs(), ownUri, host.getNowMs());
         storeUri = ownUri != null || catalog == null
                 ? ownUri
                 : URI.create(catalog.location().uri());

@@ -311,6 +311,7 @@ final class ControlLoop extends Loop {
                 erasures.poll();
                 if (placement.isCoordinator()) {
                     contextWriter.pollAgreement();
+                    erasures.removeExpiredRequests();
                 }
             }
         }

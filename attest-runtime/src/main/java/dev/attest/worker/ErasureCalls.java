@@ -1,6 +1,11 @@
 package dev.attest.worker;
 
+import dev.attest.control.ControlRecord;
+import dev.attest.control.ControlView;
+import dev.attest.control.ControlWriter;
 import dev.attest.control.ErasureCall;
+import dev.attest.control.Erasures;
+import dev.attest.control.Reconciler;
 import dev.attest.program.Erasure;
 import dev.attest.runtime.Scheduling;
 import dev.attest.task.WorkerContext;
@@ -22,6 +27,8 @@ final class ErasureCalls {
     /** Each commit and each report of a task lists the live requests. */
     private static final int MAX_BATCH_SIZE = 1_000;
 
+    private static final long EXPIRY_CHECK_INTERVAL_MS = 30_000;
+
     private record Call(String subjectHash, CompletableFuture<Set<Integer>> result) {}
 
     /** The calls of the batch come first. */
@@ -32,6 +39,8 @@ final class ErasureCalls {
     private final WorkerContext context;
     private final Scheduling scheduling;
     private final Supplier<UUID> ids;
+    private @Nullable Reconciler removals;
+    private long nextExpiryCheckMs = Long.MIN_VALUE;
     private volatile boolean isClosed;
 
     ErasureCalls(WorkerContext context, Scheduling scheduling, Supplier<UUID> ids) {
@@ -78,6 +87,38 @@ final class ErasureCalls {
         if (current != null && current.poll()) {
             endBatch(call ->
                     call.result.complete(current.getTombstones(call.subjectHash).keySet()));
+        }
+    }
+
+    /**
+     * Removes the expired requests of callers that have ended, because each commit of each task lists them. Only the coordinator
+     * calls it. A caller of release 0.4.0 can still wait for a request without terms.
+     */
+    void removeExpiredRequests() {
+        if (scheduling.getNowMs() < nextExpiryCheckMs) {
+            return;
+        }
+        nextExpiryCheckMs = scheduling.getNowMs() + EXPIRY_CHECK_INTERVAL_MS;
+        ControlView control = context.ownership().control();
+        if (removals == null) {
+            removals = new Reconciler(
+                    new ControlWriter(
+                            context.log(), context.program().getTopics().getControl()),
+                    control,
+                    scheduling);
+        }
+        if (!removals.pollReady()) {
+            return;
+        }
+        Erasures erasures = control.getErasures();
+        for (ControlRecord.ErasureRequest request : erasures.listRequestRecords()) {
+            if (request.terms().isPresent()
+                    && erasures.isExpired(
+                            request.erasure().id(),
+                            context.monitor().getChangelog().getPartitionCount(),
+                            context.queries().getMajorityClock().getEpochMs())) {
+                removals.appendTombstone(new ControlRecord.ErasureRequest(request.erasure()));
+            }
         }
     }
 

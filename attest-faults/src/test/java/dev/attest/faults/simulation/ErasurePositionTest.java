@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.attest.api.Application;
+import dev.attest.api.InputMode;
 import dev.attest.api.KeyValueSpec;
 import dev.attest.api.KeyValueStore;
 import dev.attest.api.Partitioning;
@@ -14,6 +15,7 @@ import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.control.ErasureTerms;
 import dev.attest.execution.PartialErasures;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.program.Erasure;
@@ -31,6 +33,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -287,6 +290,53 @@ class ErasurePositionTest {
 
         var unusedRelease = writer.appendTombstone(new ControlRecord.LevelHold());
         assertThat(waitForReports()).endsWith("ann=55000", "ann=3");
+    }
+
+    /** Each commit of each task lists the live requests. */
+    @Test
+    void requestsOfACrashedWorkerAreRemovedWhenTheyExpire() {
+        createRun(1);
+        startWorkers();
+        var unused = run.getFleet().listProcesses().get(0).eraseSubject("first".getBytes(UTF_8));
+        while (run.readControl().getErasures().listRequests().isEmpty()) {
+            run.runFor(1);
+        }
+        runWithoutWorkers(() -> requestUntilTimeout("ann"));
+        assertThat(run.readControl().getErasures().listRequests()).hasSize(2);
+
+        run.runFor(Duration.ofMinutes(11).toMillis());
+        assertThat(run.readControl().getErasures().listRequests())
+                .as("the request of the command, which a repetition can still confirm")
+                .extracting(Erasure::subjectHash)
+                .containsExactly(createRequest("ann").subjectHash());
+        sendRecord(0, "first", 0);
+        assertThat(waitForReports()).containsExactly("first=1", "first=0");
+    }
+
+    @Test
+    @KnownBug("reports while the transaction is open")
+    void openTransactionOfAnUnmergedInputDelaysNoOtherInputDuringAnErasure() {
+        Application job = Application.builder()
+                .addOutput(REPORTS, Partitioning.SAME_AS_INPUT)
+                .addStore(ENTRIES)
+                .addInput(EVENTS, task -> record -> task.getOutput(REPORTS).emit(record.getKey(), record.getKey()))
+                .addInput(Topic.of("notes", Serdes.String(), Serdes.String()), InputMode.UNMERGED, task -> record -> {})
+                .addErasure(ENTRIES, key -> key.getBytes(UTF_8))
+                .build();
+        run = new ChangingJobRun(1, job, scenario -> scenario.taskCount() == 1);
+        startWorkers();
+        run.cluster
+                .beginTransaction()
+                .append(new ProducerRecord<>("notes", 0, Workload.START_TIME_MS, null, new byte[1]));
+        sendRecord(0, "bob", 1);
+        waitForReports();
+        requestUntilTimeout("first");
+        sendRecord(0, "ann", 1);
+        run.runFor(10_000);
+
+        assertThat(run.readValues("reports", 0))
+                .as("reports while the transaction is open")
+                .contains("ann");
     }
 
     @Test

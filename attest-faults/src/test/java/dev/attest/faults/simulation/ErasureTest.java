@@ -307,6 +307,29 @@ class ErasureTest {
                 .isEqualTo(endOffset);
     }
 
+    /** An unshared directory never shortens the changelog, and a shared one only after a second worker has read it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void totalLeavesTheChangelogThatSnapshotsDoNotShorten(boolean isShared) {
+        createPayments(
+                2,
+                Partitioner.LEARNED,
+                scenario -> scenario.taskCount() == 1
+                        && scenario.workerCount() == 1
+                        && scenario.settings().truncationDelayMs() == 5_000);
+        run.environment
+                .bucket()
+                .setSettings(
+                        process -> new SnapshotSettings(URI.create("file:///snapshots/"), isShared, 5_000, 10_000));
+        startWorkers();
+        sendPayment(0, "forgotten", "p");
+        run.runFor(15_000);
+        assertThat(run.eraseSubject("forgotten", 0)).containsOnlyKeys(0);
+        run.runFor(60_000);
+
+        assertThat(isInChangelog("\bforgottenEUR".getBytes(UTF_8))).isFalse();
+    }
+
     @Test
     @KnownBug("the payment ID in the changelog")
     void paymentIdLeavesTheChangelogOfAnIdlePaymentsTask() {
