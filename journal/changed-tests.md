@@ -197,7 +197,7 @@ The same reviewer read each change that its author named, and replayed none of t
 
 ## After 0.4.0
 
-A model reviewer who wrote none of the changes read every test, oracle and mutation that lost a line, and replayed none of the campaigns' seeds.
+A model reviewer who wrote none of the changes read every test, oracle and mutation that lost a line up to 4789f19e, and replayed none of the campaigns' seeds.
 
 | Change | Verdict |
 | --- | --- |
@@ -213,7 +213,7 @@ A model reviewer who wrote none of the changes read every test, oracle and mutat
 | `LogObserver` attributes a repair's commit to the worker that claimed it | No exclusion. It applies only after damage, to a transaction whose index names the repair |
 | `ProfilingDeferralTest` is deleted | With its feature |
 | `UndetectedSlowWorkerTest`, `SnapshotRestoreTest`, the upgrade tests | Stricter, or the same for the next feature level |
-| `KStreamTest`, `PartitioningTest`, `ResponseHandlerTest`, `RestrictedProcessTest`, `StoreFailureTest`, `LauncherTest`, `StuckTransactionTest` and the fixtures | As strict |
-| The mutations | Each removes the same rule. Those that were rewritten were run, and are caught: `change-closed-window`, `erasure-repeat`, `erasure-replay`, `import-confirmation`, `leader-confirmation`, `mirror-writers`, `start-lookback`, `time-floor-end-offset` |
+| `KStreamTest`, `PartitioningTest`, `ResponseHandlerTest`, `RestrictedProcessTest`, `StoreFailureTest`, `LauncherTest`, `StuckTransactionTest`, `OrderChangeTest` and the fixtures | As strict |
+| The mutations | Each removes the same rule. Those that were rewritten were run, and are caught: `change-closed-window`, `erasure-repeat`, `erasure-replay`, `import-confirmation`, `leader-confirmation`, `lost-takeover`, `mirror-writers`, `stage-orphans`, `start-lookback`, `time-floor-end-offset` |
 
-The reviewer also removed 19 fixes whose tests nobody had seen fail. The tests of 17 failed. No test noticed that `attest get` answered during a restore again, or that a changed job got no snapshot; `ExportSourceIT` and `SnapshotAfterChangeTest` now do.
+The reviewer also removed 20 fixes whose tests nobody had seen fail. The tests of 18 failed. No test noticed that `attest get` answered during a restore again, or that a changed job got no snapshot; `ExportSourceIT` and `SnapshotAfterChangeTest` now do.
