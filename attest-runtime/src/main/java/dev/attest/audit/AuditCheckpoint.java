@@ -78,6 +78,11 @@ record AuditCheckpoint(
                 .orElse(Anchor.NONE);
     }
 
+    /** Returns whether an owner wrote it without knowing {@code partition}, which was added later or is another version's output. */
+    boolean omitsPartition(TopicPartition partition) {
+        return !epochs.equals(AuditedEpochs.NONE) && findAnchor(partition).highWatermark() < 0;
+    }
+
     /** Appends the checkpoint in order, as records of at most {@code maxRecordBytes}. It is not repeated after a failure. */
     CompletableFuture<Void> appendTo(Log log, TopicPartition changelog, int maxRecordBytes) {
         byte[] fields = CODEC.encode(this);

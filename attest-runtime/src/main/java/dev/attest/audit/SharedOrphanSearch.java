@@ -32,7 +32,7 @@ import org.apache.kafka.common.TopicPartition;
  * Searches the partitions that tasks share for committed results that no changelog's {@link OutputIndex} counts. It finds a
  * lost commit whose {@link WriteReceipt} is lost too, but cannot tell which task had it. It reads each partition from the
  * task's anchor on, however far back that is. The {@link TruncationAudit} keeps the indexes of those records, so one whose
- * index is deleted counts too.
+ * index is deleted counts too, except in a partition that the task's checkpoint omits.
  */
 final class SharedOrphanSearch {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
@@ -52,6 +52,7 @@ final class SharedOrphanSearch {
 
     private final Map<TopicPartition, OffsetRange> ranges = new LinkedHashMap<>();
     private final Set<TopicPartition> unboundedOutputs = new HashSet<>();
+    private final Set<TopicPartition> omittedOutputs = new HashSet<>();
 
     private final Map<Key, Candidate> candidates = new LinkedHashMap<>();
 
@@ -124,6 +125,7 @@ final class SharedOrphanSearch {
                 return completedFuture(null);
             }
             unboundedOutputs.add(output);
+            checkpoint.filter(found -> found.omitsPartition(output)).ifPresent(found -> omittedOutputs.add(output));
         }
         long nowMs = reader.getNowMs();
         // After an election the output can have reused offsets below the anchor.
@@ -193,6 +195,12 @@ final class SharedOrphanSearch {
                     .orElse(0L));
             return interval.readTransactions(position.get()).thenApply(transactions -> {
                 transactions.forEach(this::countRecords);
+                if (interval.batches.hasGapAfter(position.get())) {
+                    candidates
+                            .entrySet()
+                            .removeIf(mayPrecede.and(candidate ->
+                                    omittedOutputs.contains(candidate.getKey().output())));
+                }
                 checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
                     Anchor anchor = found.findAnchor(output);
                     countedOffsets.merge(

@@ -202,6 +202,7 @@ public final class TruncationAudit implements Truncator.Gate {
             if (checkpoint.isPresent() && current.topics().containsKey(topic)) {
                 var range = PartitionMonitor.PartitionRange.createForTopic(current, topic);
                 Map<Integer, Anchor> anchors = range.listPartitions().stream()
+                        .filter(partition -> !checkpoint.get().omitsPartition(partition))
                         .collect(Collectors.toMap(TopicPartition::partition, checkpoint.get()::findAnchor));
                 result = result.thenCombine(coversEnds(history.reader, range, anchors), Boolean::logicalAnd);
             }

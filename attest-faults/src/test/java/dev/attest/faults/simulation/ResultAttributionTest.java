@@ -108,6 +108,41 @@ class ResultAttributionTest extends LoadedFleetTestBase {
         assertThat(getChangelog(1).getOffsets().start()).isGreaterThan(otherEnd);
     }
 
+    /** The checkpoints of a running task have no anchor in a partition that was added after its acquisition. */
+    @Test
+    void changelogIsTruncatedAfterASharedOutputHasGrown() {
+        startIdleWorker();
+        environment.cluster().addPartition(OUTPUT_TOPIC);
+        runFor(40_000);
+        long otherEnd = getChangelog(1).getOffsets().end();
+
+        produceForOtherTask();
+
+        assertThat(getChangelog(1).getOffsets().start())
+                .as("the log start after the growth")
+                .isGreaterThan(otherEnd);
+    }
+
+    /** 0.4.0 truncates a changelog without regard to the checkpoint of an idle task, which can be 10 minutes old. */
+    @Test
+    @KnownBug("running copies of the idle task")
+    void indexesThatAFormerReleaseHasDeletedHaltNoIdleTask() {
+        truncationDelayMs = 3_600_000;
+        startIdleWorker();
+        produceForOtherTask();
+        long otherEnd = getChangelog(1).getOffsets().end();
+        produceForOtherTask();
+        crashWorker();
+
+        getChangelog(1).deleteBefore(otherEnd);
+        getChangelog(0).electLeader();
+        restartWorker();
+
+        assertThat(fleet.countCopies(0, PhaseName.RUNNING))
+                .as("running copies of the idle task")
+                .isOne();
+    }
+
     /** A dead letter that names one of the application's inputs can be that of a lost commit. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
