@@ -92,7 +92,6 @@ public final class Election {
         return previous.reportRequestId() != latest.reportRequestId();
     }
 
-    /** If {@code majorityEpochMs} is 0, the last offset stays valid until this worker's wall clock is stepped. */
     /** The coordinator knows the clocks of all workers, and the others only the coordinator's. 0 is unknown. */
     private void updateEarliestOffset(List<Long> workerTimesMs, long nowMs) {
         long ownTimeMs = context.clock().getEpochMs();
@@ -102,6 +101,7 @@ public final class Election {
                 .min();
     }
 
+    /** If {@code majorityEpochMs} is 0, the last offset stays valid until this worker's wall clock is stepped. */
     private void updateMajorityOffset(long majorityEpochMs, long nowMs) {
         long ownOffsetMs = context.clock().getEpochMs() - context.clock().getMonotonicMs();
         if (majorityEpochMs != 0) {

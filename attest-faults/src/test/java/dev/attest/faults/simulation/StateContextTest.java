@@ -549,6 +549,20 @@ class StateContextTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void erasureOfASuccessorWithoutSnapshotsAppliesUnlessItsTakeoverWasWithdrawn(boolean isWithdrawn) {
+        assertThat(failOverPastAnErasure(isWithdrawn, /* hasContext= */ true)).isEqualTo(isWithdrawn ? "[11]" : "[1]");
+    }
+
+    /** 0.4.0 stores no context. */
+    @Test
+    @KnownBug("the count after a withdrawn erasure")
+    void erasureOfAWithdrawnTakeoverWithoutAContextDoesNotApply() {
+        assertThat(failOverPastAnErasure(/* isWithdrawn= */ true, /* hasContext= */ false))
+                .as("the count after a withdrawn erasure")
+                .isEqualTo("[11]");
+    }
+
+    /** Returns the next result of a third region, after the second has erased the key and lost its snapshots. */
+    private String failOverPastAnErasure(boolean isWithdrawn, boolean hasContext) {
         first.runVersion();
         takeLastSnapshot();
         VersionedRegion second = new VersionedRegion(template);
@@ -558,13 +572,15 @@ class StateContextTest {
         second.stopWorker();
         String prefix = second.region.getChangelogId() + "/";
         bucket.objects.keySet().removeIf(key -> key.contains(prefix) || (isWithdrawn && key.endsWith(".takeover")));
+        if (!hasContext) {
+            bucket.objects.keySet().removeIf(key -> key.contains("/contexts/"));
+        }
         VersionedRegion third = new VersionedRegion(template);
         third.startWorker(HELD_INPUT);
 
         copyTopics(third);
         third.restore(/* isFailover= */ true);
-
-        assertThat(third.processRecord()).isEqualTo(isWithdrawn ? "[11]" : "[1]");
+        return third.processRecord();
     }
 
     @Test
