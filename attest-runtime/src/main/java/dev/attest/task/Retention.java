@@ -52,6 +52,7 @@ final class Retention implements AutoCloseable {
 
     private int checkedTombstoneCount;
     private boolean lacksErasure;
+    private boolean isPurged;
 
     /** The first claim that was seen of the worker that holds the task. */
     private @Nullable Logged<ControlRecord.Claim> holder;
@@ -89,10 +90,11 @@ final class Retention implements AutoCloseable {
             copy.open();
             host.chargeRestoreBudget(0);
         }
-        if ((host.isClosing() || isDeleted || ageMs >= OPEN_MS) && copy.pollCheckpoint(host)) {
+        boolean isHeldElsewhere = !control.claims().isEmpty() && Halt.findSharedCause(control, context) == null;
+        boolean isPurging = isHeldElsewhere && ageMs >= LOW_DISK_RETENTION_MS && checkPurgePending(host);
+        if (!isPurging && (host.isClosing() || isDeleted || ageMs >= OPEN_MS) && copy.pollCheckpoint(host)) {
             copy.close();
         }
-        boolean isHeldElsewhere = !control.claims().isEmpty() && Halt.findSharedCause(control, context) == null;
         updateHolder(isHeldElsewhere ? control.claims() : List.of(), host.getNowMs());
         if (!isHeldElsewhere || isDeleted || copy.isForeign()) {
             close();
@@ -132,6 +134,20 @@ final class Retention implements AutoCloseable {
                 && (ageMs >= retentionMs
                         || (nowMs >= nextEarlyCheckMs
                                 && (checkLacksErasure() || context.diskSpace().tryAcquireDeletion())));
+    }
+
+    /** Returns whether the merge that removes erased entries needs the copy open. That of a large copy outlasts {@link #OPEN_MS}. */
+    private boolean checkPurgePending(TaskHost host) {
+        if (isPurged
+                || isDeleted
+                || host.isClosing()
+                || copy.isForeign()
+                || checkLacksErasure()
+                || checkedTombstoneCount == 0) {
+            return false;
+        }
+        isPurged = !copy.open().isPurgePending();
+        return !isPurged;
     }
 
     /** Returns whether the files can have entries that the task has erased since. */

@@ -86,6 +86,9 @@ public interface TaskStore extends AutoCloseable {
     /** Installs finished background work, rethrows its failure, and starts checkpoints, merges and scrubbing when due. */
     void runMaintenance(long nowMs);
 
+    /** Returns whether the files can have erased entries, which further calls of {@link #runMaintenance} remove. */
+    boolean isPurgePending();
+
     /** Starts a checkpoint of the last commit as soon as possible; {@link #getDurableCommit} shows its completion. */
     void requestCheckpoint();
 

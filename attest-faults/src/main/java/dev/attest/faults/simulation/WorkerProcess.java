@@ -152,6 +152,12 @@ final class WorkerProcess {
         return worker == null ? null : worker.getStatus();
     }
 
+    /** Delays the store's flushes and merges, as large files would. */
+    void pauseJobs(long durationMs) {
+        jobThread.pause();
+        environment.scheduler().schedule(durationMs, jobThread::resume);
+    }
+
     /** Pauses every thread and the Kafka client, and returns the action that resumes them. */
     Runnable pause() {
         List<SimulatedThread> paused = List.copyOf(threads);

@@ -29,6 +29,7 @@ import dev.attest.payments.Total;
 import dev.attest.program.Erasure;
 import dev.attest.recovery.ChangelogSource;
 import dev.attest.runtime.SnapshotSettings;
+import dev.attest.store.StoreDefinition;
 import dev.attest.store.engine.KeyValueReplay;
 import dev.attest.testkit.TestDriver;
 import java.net.URI;
@@ -618,6 +619,50 @@ class ErasureTest {
         owner.setEnabled(true);
         run.runFor(90_000);
         assertThat(countDisksWith(key)).isZero();
+    }
+
+    /** The copy has the tombstone, so it is kept. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void totalLeavesACopyThatHasMovedAwayBeforeItsMerge(long seed) {
+        createPayments(
+                seed,
+                Partitioner.LEARNED,
+                scenario -> scenario.workerCount() == 2
+                        && scenario.taskCount() == 1
+                        && scenario.settings().standbyCount() == 0);
+        startWorkers();
+        IntStream.range(0, 1_000).forEach(index -> sendPayment(0, "other-" + index, "p"));
+        sendPayment(0, "forgotten", "p");
+        run.runFor(40_000);
+        byte[] key = "\bforgottenEUR".getBytes(UTF_8);
+        Machine owner = run.getFleet().listEnabled().stream()
+                .filter(machine -> isOnDisk(machine, key))
+                .findFirst()
+                .orElseThrow();
+        var unused = Objects.requireNonNull(owner.getProcess()).eraseSubject("forgotten".getBytes(UTF_8));
+        byte[] storeName = StoreDefinition.ERASURES.name().getBytes(UTF_8);
+        var disk = owner.getDisk().device();
+        for (int elapsedMs = 0;
+                disk.listFiles().stream()
+                        .noneMatch(file ->
+                                file.toString().endsWith("MANIFEST") && containsBytes(disk.readFile(file), storeName));
+                elapsedMs++) {
+            assertThat(elapsedMs)
+                    .as("the wait for a checkpoint with the erasure")
+                    .isLessThan(60_000);
+            run.runFor(1);
+        }
+        owner.setEnabled(false);
+        owner.crash(false);
+        run.runFor(40_000);
+        assertThat(isOnDisk(owner, key)).isTrue();
+
+        owner.setOnNextStart(process -> process.pauseJobs(40_000));
+        owner.setEnabled(true);
+        run.runFor(90_000);
+        assertThat(isOnDisk(owner, storeName)).as("the copy").isTrue();
+        assertThat(isOnDisk(owner, key)).as("the erased total").isFalse();
     }
 
     @Test

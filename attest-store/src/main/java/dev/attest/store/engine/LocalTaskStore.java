@@ -204,6 +204,11 @@ final class LocalTaskStore implements TaskStore {
     }
 
     @Override
+    public boolean isPurgePending() {
+        return maintenance.isPurgePending();
+    }
+
+    @Override
     public void requestCheckpoint() {
         maintenance.policy.requestCheckpoint();
     }

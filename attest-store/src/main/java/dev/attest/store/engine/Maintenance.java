@@ -6,6 +6,7 @@ import dev.attest.store.engine.JobQueue.Priority;
 import dev.attest.store.io.BlockFile;
 import dev.attest.store.io.ByteWriter;
 import dev.attest.store.io.FileReference;
+import dev.attest.store.kv.KeyValueTable;
 import dev.attest.store.table.MemoryAccount;
 import dev.attest.store.table.Table;
 import dev.attest.store.table.TableJob;
@@ -168,6 +169,13 @@ final class Maintenance {
             scrubber.advance(nowMs, publisher.getLiveFiles());
         }
         isIdle = !hadJobs && !isDeferred && publisher.isIdle() && scrubber.isIdle();
+    }
+
+    boolean isPurgePending() {
+        return flush != null
+                || !publisher.isIdle()
+                || state.getStores().stream()
+                        .anyMatch(store -> store.table() instanceof KeyValueTable table && table.needsPurgeMerge());
     }
 
     void close() {

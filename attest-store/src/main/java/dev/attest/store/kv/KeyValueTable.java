@@ -169,6 +169,11 @@ public final class KeyValueTable implements Table {
         }
     }
 
+    /** Returns whether the merge of {@link #requestPurge} is still to come, unless a flush is running. */
+    public boolean needsPurgeMerge() {
+        return hasUnflushedPurge || committed.runs.isFullMergeRequested();
+    }
+
     /** Evicts cached entries if other tasks need the memory. */
     public void trimCache() {
         committed.trimCache(state.content.byteCount);

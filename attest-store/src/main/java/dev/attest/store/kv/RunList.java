@@ -250,6 +250,10 @@ final class RunList {
         requestedMergeCount += readers.size() > 1 ? 1 : 0;
     }
 
+    boolean isFullMergeRequested() {
+        return readers.size() > 1 && requestedMergeCount > satisfiedMergeCount;
+    }
+
     /** Returns the first due merge that writes at most {@code maxOutputBytes}, given the size of the live entries. */
     @Nullable
     TableJob prepareMerge(long liveBytes, long maxOutputBytes) {
