@@ -6,7 +6,7 @@ The developers of 0.4.0 listed seven such tests. None of the failures had kept i
 | --- | --- | --- | --- |
 | `TransferTest#transfersSlowDownWhileEitherSideHasABacklog` | 4 of 24 runs, with latency on the state flag | It added its backlog 18.5 s after a crash, but the transfers begin after 18.4 to 22.6 s, depending on the schedule. They could end first | An identical run without a backlog gives the time. The ratio is unchanged. 0 of 18 failed, the failing seeds among them |
 | `TransferTest#changelogReplacesASourceBehindAFirewall`, which was not listed | 4 of 20 | It expected a replay of commit 1, but a task's rebuild start can have passed that commit | It expects a replay of the rebuild start |
-| `TransferTest#stoppingOwnerWaitsForATransferThatOutlastsItsTimeout`, not listed | 2 of 20 | At its rate of 690 bytes a second, one file could take 43 s, so the transfer showed no progress for 30 s | The same 70 s are spread over four tasks instead of two. It still fails if progress does not extend the stop |
+| `TransferTest#stoppingOwnerWaitsForATransferThatOutlastsItsTimeout`, not listed | 2 of 20 | At its rate of 690 bytes a second, one file could take 43 s, so the transfer showed no progress for 30 s | The same 70 s are spread over four tasks instead of two. It still fails if progress does not extend the stop. A model reviewer pointed out that the old failure was a real limit, so that case is now a `@KnownBug` test of its own |
 | `ChangelogRepairTest#rewriteThatIsTruncatedInTurnIsWrittenAgain` | 0 of 210 | [Seen once](changed-tests.md): it deleted records that the standby had not read, so the wipe was right | It waits for the standby, and asserts that the rewrite is still unfinished |
 | `QueryIT#replacedOwnerNeverAnswersFromItsOldState` | 0 of 12 on three saturated cores | Inferred: the task moved between the choice of the owner and its cut. That worker then knows the new owner, and forwards | Every round must give 503 or the current total, and the test repeats the cut, at most five times, until it has seen a 503 |
 | `LateRequestIT#lateCommitEndsNoLaterTransactionAndLateWriteJoinsNone` | Not run | The spare producer's request | None. The test already selects requests by client ID; the note was out of date |

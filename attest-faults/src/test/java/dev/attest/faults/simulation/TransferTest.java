@@ -1,5 +1,6 @@
 package dev.attest.faults.simulation;
 
+import dev.attest.faults.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -48,6 +49,7 @@ class TransferTest extends LoadedFleetTestBase {
     private int responseCount;
     private boolean hasReplayedRebuildStart;
     private long offerDelayMs;
+    private long checkpointBytes;
     private boolean hasStage;
     private int publishedCount;
     private int failedCount;
@@ -318,22 +320,37 @@ class TransferTest extends LoadedFleetTestBase {
                 .isBetween(0.7 * bytesPerSecond, 1.3 * bytesPerSecond);
     }
 
-    @Test
-    void stoppingOwnerWaitsForATransferThatOutlastsItsTimeout() {
-        // Only a whole chunk counts as progress. With fewer tasks, one file can take longer than the timeout by itself.
+    /** Returns the owner, after SIGTERM, while its successor receives at a rate that needs {@code transferSeconds}. */
+    private WorkerProcess stopOwnerDuringTransfer(int transferSeconds) {
         taskCount = 4;
         startSource();
         producer.stop();
         // The last checkpoints and merges end, so that each transfer has the bytes that the copies report.
         runFor(60_000);
-        long checkpointBytes = getMachine(0).getProcess().getStatus().report().copies().stream()
+        checkpointBytes = getMachine(0).getProcess().getStatus().report().copies().stream()
                 .mapToLong(CopyReport::diskBytes)
                 .sum();
-        startTarget(checkpointBytes / 70);
+        startTarget(checkpointBytes / transferSeconds);
         runFor(5_000);
         WorkerProcess leaving = getMachine(0).getProcess();
         getMachine(0).setEnabled(false);
         leaving.requestStop();
+        return leaving;
+    }
+
+    @Test
+    @KnownBug("the stopping owner is alive")
+    void stoppingOwnerWaitsForAChunkThatOutlastsItsTimeout() {
+        WorkerProcess leaving = stopOwnerDuringTransfer(/* transferSeconds= */ 1_400);
+
+        runFor(200_000);
+
+        assertThat(leaving.isAlive()).as("the stopping owner is alive").isTrue();
+    }
+
+    @Test
+    void stoppingOwnerWaitsForATransferThatOutlastsItsTimeout() {
+        WorkerProcess leaving = stopOwnerDuringTransfer(/* transferSeconds= */ 70);
 
         for (int second = 0; second < 110; second++) {
             runFor(1_000);
