@@ -240,15 +240,21 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Results of lost commits were taken for another producer's](unattributed-results.md)
 - [A tear of an older release went unnoticed](unindexed-tear.md)
 - [An audit waited for changelog offsets that were lost](audit-beyond-changelog-end.md)
+- [A failover gave snapshots of level 5 to workers of 0.4.0](failover-to-lower-level.md)
 - [A stop of all workers skips the final audit](final-audit-of-a-handover.md)
 - [Another application's forgotten producer halts every task](forgotten-foreign-producer.md)
+- [A canary with the first handler delay stalled the job](handler-delay-canary.md)
 - [A lost output index hides a tear](lost-index-hides-tear.md)
+- [A partition without an anchor stopped every truncation](omitted-output-stops-truncation.md)
 - [No client can hide a tear from readers](readers-of-a-torn-transaction.md)
 - [The model missed a commit that an operator had repaired](repair-unknown-to-the-model.md)
 - [An aborted first commit made every acquisition read the whole output](search-from-offset-zero.md)
+- [A stage moved the keys of a store behind windows](stage-before-a-handlers-store.md)
 - [A concurrent first start left the state flag cleared](state-flag-cleared-by-first-start.md)
+- [A waiting region's history returned in a later recovery](superseded-context.md)
 - [A tear before the first audit checkpoint](tear-before-first-checkpoint.md)
 - [A truncated changelog explained every result](truncated-output-indexes.md)
+- [The upgrade moved the keys of a merged stream](upgrade-moves-merged-keys.md)
 
 </details>
 
@@ -437,6 +443,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Dropping and migrating stores](job-changes.md)
 - [Failover to a mirror](region-failover.md)
 - [Start positions](start-positions.md)
+- [The requests of a killed worker stayed in every commit](abandoned-erasure-requests.md)
 - [An added time to live expired a whole store](added-time-to-live.md)
 - [A changed Serde misread the stored bytes](changed-serde.md)
 - [Another session gap silenced every existing key](changed-session-gap.md)
@@ -447,6 +454,8 @@ Each file is one design decision or one bug: the problem, the options with their
 - [An erasure among the results of a failover](erasure-after-failover.md)
 - [An import and a check after an erasure](erasure-and-other-commands.md)
 - [A large erasure is deleted in pages](erasure-in-pages.md)
+- [A copy that moved away just after an erasure kept the entries](erasure-merge-of-a-moved-copy.md)
+- [A directory store kept erased totals in an idle changelog](erasure-rewrite-with-a-directory-store.md)
 - [An expired tail hid lost payments](expired-tail.md)
 - [Checking `--mirror-first`](false-mirror-first.md)
 - [A directory marker blocked a restore](foreign-object-below-erasures.md)
@@ -470,6 +479,7 @@ Each file is one design decision or one bug: the problem, the options with their
 - [A secret with a slash was logged](store-uri-secret.md)
 - [A table on a topic that was already an input stayed empty](table-read-differently.md)
 - [Payments without a timestamp got two results in a failover](untimed-payments-on-a-mirror.md)
+- [A restore applied the erasure of a withdrawn takeover](withdrawn-erasure.md)
 
 </details>
 
@@ -655,5 +665,6 @@ Each file is one design decision or one bug: the problem, the options with their
 - [Figures of format version 1](format-1-figures.md)
 - [Measuring format version 2](format-2-figures.md)
 - [Benchmarking thousands of partitions on one worker](many-partitions.md)
+- [What the fixes after 0.4.0 cost](cost-of-0.4.1.md)
 
 </details>

@@ -1,11 +1,11 @@
 package dev.attest.faults.simulation;
 
-import dev.attest.faults.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.attest.control.WireWriter;
+import dev.attest.faults.KnownBug;
 import dev.attest.faults.simulation.history.Event;
 import dev.attest.faults.simulation.history.History;
 import dev.attest.faults.simulation.invariant.EvidenceIsTrue;
