@@ -10,7 +10,4 @@
 
 **Cost.** Between a task's first result in an added output and its next checkpoint, about a second, lost commits can be missed if the other changelogs are truncated before the task runs again.
 
-## Open
-
-- An output that is added again after a rollback halts the tasks whose changelog has an unaudited election, also in 0.4.0 (`AddedOutputTest#outputThatIsAddedAgainAfterARollbackHaltsNoTask`). The search reads it from its start, but stops counting at the first checkpoint that omits it.
-- 0.4.0 renews an idle task's checkpoint only every 10 minutes. With a shorter truncation delay it has deleted indexes that the task needs, so a crash, an election and the upgrade together halt it (`ResultAttributionTest#indexesThatAFormerReleaseHasDeletedHaltNoIdleTask`).
+Two false halts remained, which are [fixed since](false-halts-of-the-shared-search.md).

@@ -22,7 +22,7 @@
 
 - While a task is halted or rebuilding and that output grows, no changelog is truncated. That also delays the removal of erased records from them. The workers log which task they wait for.
 - Each worker reads every task's last checkpoint up to four times per truncation delay. It was not timed.
-- Indexes that 0.4.0 or a reseed has deleted are gone. A task whose checkpoint precedes them halts once if its changelog has an election.
+- Indexes that a reseed has deleted are gone. A task whose checkpoint precedes them halts once if its changelog has an election. Those that 0.4.0 has deleted [halt no task](false-halts-of-the-shared-search.md).
 
 ## Open
 

@@ -2,6 +2,7 @@ package dev.attest.audit;
 
 import dev.attest.log.Log;
 import dev.attest.log.LogException;
+import dev.attest.store.FeatureLevel;
 import dev.attest.store.error.CorruptionException;
 import dev.attest.store.io.RecordCodec;
 import java.nio.ByteBuffer;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param electionCount a {@link PartitionMonitor#getElectionCount} from before every later transaction
  * @param anchorCount the number of anchors in all records of this checkpoint
+ * @param releaseLevel the highest feature level that the writer supports. 0.4.0 does not write it
  */
 record AuditCheckpoint(
         UUID changelogId,
@@ -33,7 +36,8 @@ record AuditCheckpoint(
         AuditedEpochs epochs,
         long electionCount,
         int anchorCount,
-        List<Output> outputs) {
+        List<Output> outputs,
+        Optional<Integer> releaseLevel) {
     private static final int FORMAT_VERSION = 1;
     private static final byte[] KEY = "audit".getBytes(StandardCharsets.UTF_8);
     private static final RecordCodec<AuditCheckpoint> CODEC = new RecordCodec<>(AuditCheckpoint.class);
@@ -59,7 +63,14 @@ record AuditCheckpoint(
 
     static AuditCheckpoint create(
             UUID changelogId, long position, AuditedEpochs epochs, long electionCount, List<Output> outputs) {
-        return new AuditCheckpoint(changelogId, position, epochs, electionCount, countAnchors(outputs), outputs);
+        return new AuditCheckpoint(
+                changelogId,
+                position,
+                epochs,
+                electionCount,
+                countAnchors(outputs),
+                outputs,
+                Optional.of(FeatureLevel.LATEST.getNumber()));
     }
 
     private static int countAnchors(List<Output> outputs) {
@@ -81,6 +92,20 @@ record AuditCheckpoint(
     /** Returns whether an owner wrote it without knowing {@code partition}, which was added later or is another version's output. */
     boolean omitsPartition(TopicPartition partition) {
         return !epochs.equals(AuditedEpochs.NONE) && findAnchor(partition).highWatermark() < 0;
+    }
+
+    /** Returns whether an owner wrote it whose version of the job cannot write to {@code topic}. */
+    boolean omitsTopic(String topic) {
+        return !epochs.equals(AuditedEpochs.NONE)
+                && streamOutputs(topic).findAny().isEmpty();
+    }
+
+    /**
+     * Returns whether the {@link TruncationAudit} has kept the indexes of all results in {@code partition} from its anchor on. The
+     * workers of 0.4.0 delete them without regard to another task's checkpoint.
+     */
+    boolean retainsIndexes(TopicPartition partition) {
+        return releaseLevel.isPresent() && !omitsPartition(partition);
     }
 
     /** Appends the checkpoint in order, as records of at most {@code maxRecordBytes}. It is not repeated after a failure. */
@@ -141,6 +166,6 @@ record AuditCheckpoint(
     }
 
     private AuditCheckpoint withOutputs(List<Output> value) {
-        return new AuditCheckpoint(changelogId, position, epochs, electionCount, anchorCount, value);
+        return new AuditCheckpoint(changelogId, position, epochs, electionCount, anchorCount, value, releaseLevel);
     }
 }

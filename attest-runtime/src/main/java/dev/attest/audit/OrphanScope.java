@@ -3,6 +3,7 @@ package dev.attest.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.attest.changelog.LogDamageException;
+import dev.attest.control.ControlRecord.TaskProducers;
 import dev.attest.control.ControlView;
 import dev.attest.control.HaltCause;
 import dev.attest.log.LogDescription;
@@ -74,6 +75,12 @@ public record OrphanScope(
     /** Returns those of the latest sessions of the task of {@code changelog}, oldest first. */
     List<Long> listProducerIds(TopicPartition changelog) {
         return control.getProducerIds(changelog.partition(), history.changelogId);
+    }
+
+    /** Returns those of this task's sessions that can have acquired it at or after {@code changelogOffset}. */
+    List<Long> listProducerIdsFrom(long changelogOffset) {
+        TaskProducers producers = control.findTaskProducers(history.changelog.partition(), history.changelogId);
+        return producers == null ? List.of() : producers.listIdsFrom(changelogOffset);
     }
 
     /** Returns whether the task can have written results although neither the changelog nor the control topic shows it. */

@@ -32,7 +32,7 @@ import org.apache.kafka.common.TopicPartition;
  * Searches the partitions that tasks share for committed results that no changelog's {@link OutputIndex} counts. It finds a
  * lost commit whose {@link WriteReceipt} is lost too, but cannot tell which task had it. It reads each partition from the
  * task's anchor on, however far back that is. The {@link TruncationAudit} keeps the indexes of those records, so one whose
- * index is deleted counts too, except in a partition that the task's checkpoint omits.
+ * index is deleted counts too, unless the task's checkpoint does not {@linkplain AuditCheckpoint#retainsIndexes retain} it.
  */
 final class SharedOrphanSearch {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
@@ -51,8 +51,11 @@ final class SharedOrphanSearch {
     private final List<TopicPartition> changelogs;
 
     private final Map<TopicPartition, OffsetRange> ranges = new LinkedHashMap<>();
-    private final Set<TopicPartition> unboundedOutputs = new HashSet<>();
-    private final Set<TopicPartition> omittedOutputs = new HashSet<>();
+
+    /** For each output without an anchor, the producers that can have written the results of lost commits there. */
+    private final Map<TopicPartition, List<Long>> producerIdsByUnboundedOutput = new HashMap<>();
+
+    private final Set<TopicPartition> unretainedOutputs = new HashSet<>();
 
     private final Map<Key, Candidate> candidates = new LinkedHashMap<>();
 
@@ -121,12 +124,18 @@ final class SharedOrphanSearch {
     private CompletableFuture<Void> selectRange(TopicPartition output, Optional<AuditCheckpoint> checkpoint) {
         Anchor anchor = checkpoint.map(found -> found.findAnchor(output)).orElse(Anchor.NONE);
         if (anchor.highWatermark() < 0 && (checkpoint.isPresent() || !scope.mayLackAllRecords())) {
-            if (ownProducerIds.isEmpty()) {
+            // The checkpoint covers the earlier owners' results, although a version that was rolled back has written
+            // them.
+            List<Long> producerIds = checkpoint
+                    .filter(found -> found.omitsTopic(output.topic()))
+                    .map(found -> scope.listProducerIdsFrom(found.position()))
+                    .orElse(ownProducerIds);
+            if (producerIds.isEmpty()) {
                 return completedFuture(null);
             }
-            unboundedOutputs.add(output);
-            checkpoint.filter(found -> found.omitsPartition(output)).ifPresent(found -> omittedOutputs.add(output));
+            producerIdsByUnboundedOutput.put(output, producerIds);
         }
+        checkpoint.filter(found -> !found.retainsIndexes(output)).ifPresent(found -> unretainedOutputs.add(output));
         long nowMs = reader.getNowMs();
         // After an election the output can have reused offsets below the anchor.
         return reader.sendRequest(
@@ -141,12 +150,12 @@ final class SharedOrphanSearch {
     }
 
     private CompletableFuture<Void> readOutput(NamedResultSearch named, TopicPartition output) {
+        List<Long> producerIds = producerIdsByUnboundedOutput.get(output);
         return named.scanTransactions(
-                output, Objects.requireNonNull(ranges.get(output)), !unboundedOutputs.contains(output), trace -> {
+                output, Objects.requireNonNull(ranges.get(output)), producerIds == null, trace -> {
                     BatchHeader last = trace.batches().get(trace.batches().size() - 1);
                     // Without an anchor, the range can have results from before a reset.
-                    if (trace.isCommitted()
-                            && (!unboundedOutputs.contains(output) || ownProducerIds.contains(last.producerId()))) {
+                    if (trace.isCommitted() && (producerIds == null || producerIds.contains(last.producerId()))) {
                         candidates.put(
                                 new Key(last.getTransactionId(), output),
                                 new Candidate(trace.batches().get(0).baseOffset(), Trace.getEndSequence(last)));
@@ -198,8 +207,8 @@ final class SharedOrphanSearch {
                 if (interval.batches.hasGapAfter(position.get())) {
                     candidates
                             .entrySet()
-                            .removeIf(mayPrecede.and(candidate ->
-                                    omittedOutputs.contains(candidate.getKey().output())));
+                            .removeIf(mayPrecede.and(candidate -> unretainedOutputs.contains(
+                                    candidate.getKey().output())));
                 }
                 checkpoint.ifPresent(found -> ranges.keySet().forEach(output -> {
                     Anchor anchor = found.findAnchor(output);

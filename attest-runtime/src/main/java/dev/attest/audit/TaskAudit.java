@@ -148,6 +148,11 @@ public final class TaskAudit {
                 * TICK_MS;
     }
 
+    /** Returns the changelog offset up to which the acquisition has read. */
+    public long getBarrierOffset() {
+        return barrierOffset;
+    }
+
     private int getTask() {
         return changelog.partition().partition();
     }

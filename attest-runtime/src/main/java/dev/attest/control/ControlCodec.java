@@ -34,6 +34,7 @@ import dev.attest.store.io.RecordCodec;
 import dev.attest.store.io.TaggedFields;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -92,6 +93,7 @@ public final class ControlCodec {
 
     private static final TaggedFields.Tag PLACEMENT_TARGET = TaggedFields.Tag.createOptional(1);
     private static final TaggedFields.Tag RECORD_FINGERPRINT = TaggedFields.Tag.createOptional(1);
+    private static final TaggedFields.Tag BARRIER_OFFSETS = TaggedFields.Tag.createOptional(1);
     private static final TaggedFields.Tag REVOKED_HASH = TaggedFields.Tag.createOptional(1);
 
     /** No release writes a higher version byte under a key outside {@link #KEY_PATTERN}. */
@@ -284,6 +286,14 @@ public final class ControlCodec {
                     .writeLong(producers.partition())
                     .writeUuid(producers.changelogId())
                     .writeList(producers.producerIds(), writer::writeLong);
+            if (!producers.barrierOffsets().isEmpty()) {
+                writer.writeTagged(
+                        BARRIER_OFFSETS,
+                        field -> producers
+                                .producerIds()
+                                .forEach(id -> field.writeLong(
+                                        producers.barrierOffsets().getOrDefault(id, -1L))));
+            }
         } else if (record instanceof CommitSupplement supplement) {
             writer.writeLong(COMMIT_SUPPLEMENT)
                     .writeLong(supplement.partition())
@@ -506,6 +516,16 @@ public final class ControlCodec {
                     decision.topicId(),
                     decision.action(),
                     reader.readTagged(RECORD_FINGERPRINT, WireReader::readLong).orElse(RecordFingerprints.UNKNOWN));
+        }
+        if (record instanceof TaskProducers producers) {
+            return reader.readTagged(BARRIER_OFFSETS, field -> {
+                        Map<Long, Long> offsets = new HashMap<>();
+                        producers.producerIds().forEach(id -> offsets.put(id, field.readLong()));
+                        offsets.values().removeIf(offset -> offset < 0);
+                        return new TaskProducers(
+                                producers.partition(), producers.changelogId(), producers.producerIds(), offsets);
+                    })
+                    .orElse(producers);
         }
         if (record instanceof Placement placement) {
             return new Placement(

@@ -285,8 +285,8 @@ public final class ControlReader implements ControlView, AutoCloseable {
     }
 
     @Override
-    public List<Long> getProducerIds(int partition, UUID changelogId) {
-        return visible.getProducerIds(partition, changelogId);
+    public ControlRecord.@Nullable TaskProducers findTaskProducers(int partition, UUID changelogId) {
+        return visible.findTaskProducers(partition, changelogId);
     }
 
     @Override

@@ -215,8 +215,21 @@ public sealed interface ControlRecord {
      * The last producer IDs that could commit a task's results, oldest first. They outlast their transactional IDs.
      *
      * @param changelogId the changelog's topic ID. A mirror has another one, and assigns these IDs to other producers
+     * @param barrierOffsets by producer ID, at or above the barrier of the last acquisition by its session. 0.4.0 writes none
      */
-    record TaskProducers(int partition, UUID changelogId, List<Long> producerIds) implements ControlRecord {}
+    record TaskProducers(int partition, UUID changelogId, List<Long> producerIds, Map<Long, Long> barrierOffsets)
+            implements ControlRecord {
+        public TaskProducers(int partition, UUID changelogId, List<Long> producerIds) {
+            this(partition, changelogId, producerIds, Map.of());
+        }
+
+        /** Returns the IDs whose session can have acquired the task at or after {@code changelogOffset}. */
+        public List<Long> listIdsFrom(long changelogOffset) {
+            return producerIds.stream()
+                    .filter(id -> barrierOffsets.getOrDefault(id, Long.MAX_VALUE) >= changelogOffset)
+                    .toList();
+        }
+    }
 
     /** The position in {@code topic} that a command has reported as committed by the task. It outlasts a loss of both their tails. */
     record ConfirmedPosition(int partition, String topic, UUID topicId, InputPosition position)

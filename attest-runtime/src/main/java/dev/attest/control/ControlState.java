@@ -326,9 +326,9 @@ public final class ControlState implements ControlView {
     }
 
     @Override
-    public List<Long> getProducerIds(int partition, UUID changelogId) {
+    public ControlRecord.@Nullable TaskProducers findTaskProducers(int partition, UUID changelogId) {
         ControlRecord.TaskProducers producers = taskProducers.get(partition);
-        return producers != null && producers.changelogId().equals(changelogId) ? producers.producerIds() : List.of();
+        return producers != null && producers.changelogId().equals(changelogId) ? producers : null;
     }
 
     @Override

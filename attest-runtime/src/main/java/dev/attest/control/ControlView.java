@@ -80,9 +80,15 @@ public interface ControlView {
         return null;
     }
 
-    /** Returns the IDs of the task's {@link ControlRecord.TaskProducers} if it names {@code changelogId}. */
+    /** Returns the task's record if it names {@code changelogId}. */
+    default ControlRecord.@Nullable TaskProducers findTaskProducers(int partition, UUID changelogId) {
+        return null;
+    }
+
+    /** Returns the IDs of {@link #findTaskProducers}. */
     default List<Long> getProducerIds(int partition, UUID changelogId) {
-        return List.of();
+        ControlRecord.TaskProducers producers = findTaskProducers(partition, changelogId);
+        return producers == null ? List.of() : producers.producerIds();
     }
 
     default ControlRecord.@Nullable SnapshotRequest findSnapshotRequest() {

@@ -186,7 +186,10 @@ final class ActiveTask implements Participant {
                                         new CandidateSetClient(changelog.partition(), agreement, context, host),
                                         watermarks)));
         producerIds = new ProducerIdPublisher(
-                changelog.partition(), context.monitor().getChangelog().id(), context.ownership());
+                changelog.partition(),
+                context.monitor().getChangelog().id(),
+                audit.getBarrierOffset(),
+                context.ownership());
         erasures = new TaskErasures(changelog.partition(), progress, store, execution.getErasures(), context, host);
         committedCounts = RecordCounts.fromProgress(progress);
         failures.prepareExecution(progress);

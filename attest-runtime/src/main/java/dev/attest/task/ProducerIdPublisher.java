@@ -3,10 +3,11 @@ package dev.attest.task;
 import dev.attest.commit.Session;
 import dev.attest.control.ControlRecord.TaskProducers;
 import dev.attest.protocol.OwnershipContext;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the producer IDs of a running task's session to its {@link TaskProducers}. No commit waits for the append. */
@@ -16,11 +17,13 @@ final class ProducerIdPublisher {
 
     private final int partition;
     private final UUID changelogId;
+    private final long barrierOffset;
     private final OwnershipContext ownership;
     private CompletableFuture<?> append = CompletableFuture.completedFuture(null);
     private @Nullable UUID publishedSessionId;
 
-    ProducerIdPublisher(int partition, UUID changelogId, OwnershipContext ownership) {
+    ProducerIdPublisher(int partition, UUID changelogId, long barrierOffset, OwnershipContext ownership) {
+        this.barrierOffset = barrierOffset;
         this.partition = partition;
         this.changelogId = changelogId;
         this.ownership = ownership;
@@ -32,14 +35,17 @@ final class ProducerIdPublisher {
             return;
         }
         publishedSessionId = session.getId();
-        List<Long> ids = Stream.concat(
-                        ownership.control().getProducerIds(partition, changelogId).stream(),
-                        session.listProducerIds().stream())
-                .distinct()
+        Map<Long, Long> offsets = new LinkedHashMap<>();
+        TaskProducers previous = ownership.control().findTaskProducers(partition, changelogId);
+        if (previous != null) {
+            previous.producerIds()
+                    .forEach(id -> offsets.put(id, previous.barrierOffsets().getOrDefault(id, barrierOffset)));
+        }
+        session.listProducerIds().forEach(id -> offsets.put(id, barrierOffset));
+        List<Long> ids = offsets.keySet().stream()
+                .skip(Math.max(0, offsets.size() - MAX_ID_COUNT))
                 .toList();
-        append = ownership
-                .writer()
-                .append(new TaskProducers(
-                        partition, changelogId, ids.subList(Math.max(0, ids.size() - MAX_ID_COUNT), ids.size())));
+        offsets.keySet().retainAll(ids);
+        append = ownership.writer().append(new TaskProducers(partition, changelogId, ids, offsets));
     }
 }

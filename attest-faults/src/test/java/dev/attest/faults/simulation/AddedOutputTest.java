@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.attest.api.Application;
 import dev.attest.api.Processors;
 import dev.attest.api.Topic;
-import dev.attest.faults.KnownBug;
+import dev.attest.faults.simulation.history.StateDisk;
 import dev.attest.faults.simulation.workload.Workload;
 import dev.attest.task.PhaseName;
 import dev.attest.testkit.simulation.SimulatedPartition;
@@ -87,7 +87,6 @@ class AddedOutputTest {
     }
 
     @Test
-    @KnownBug("running copies on an intact log")
     void outputThatIsAddedAgainAfterARollbackHaltsNoTask() {
         for (Application version : List.of(createVersion2(), createVersion1())) {
             run.setApplication(version);
@@ -105,5 +104,38 @@ class AddedOutputTest {
                         .map(task -> (int) run.getFleet().countCopies(task, PhaseName.RUNNING)))
                 .as("running copies on an intact log")
                 .containsOnly(1);
+    }
+
+    /** No disk and no group offset shows the commits of the second deployment, whose results are only in the added output. */
+    @Test
+    void lostCommitsInAnOutputThatIsAddedAgainHaltTheTask() {
+        for (Application version : List.of(createVersion2(), createVersion1())) {
+            run.setApplication(version);
+            run.getFleet().crashAll(false);
+            runLoad(30);
+        }
+        run.runFor(10_000);
+        SimulatedPartition changelog = listChangelogs().get(0);
+        long changelogEnd = changelog.getOffsets().end();
+        long resultEnd = run.getEndOffset("copies", 0) + run.getEndOffset("copies", 1);
+        run.setApplication(createVersion2());
+        run.getFleet().crashAll(false);
+        while (run.getEndOffset("copies", 0) + run.getEndOffset("copies", 1) < resultEnd + 20) {
+            runLoad(1);
+        }
+
+        run.getFleet().machines().forEach(machine -> machine.setEnabled(false));
+        run.getFleet().crashAll(false);
+        run.runFor(1_000);
+        changelog.truncateTo(changelogEnd);
+        run.environment.cluster().getGroupOffsets().clear();
+        run.getFleet().machines().forEach(machine -> {
+            machine.replaceDisk(StateDisk.createEmpty(1));
+            machine.setEnabled(true);
+        });
+        run.runFor(60_000);
+
+        assertThat(run.getFleet().countCopies(0, PhaseName.RUNNING)).isZero();
+        assertThat(run.getFleet().countCopies(0, PhaseName.HALTED)).isPositive();
     }
 }

@@ -3,6 +3,7 @@ package dev.attest.faults.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.attest.audit.FormerCheckpoints;
 import dev.attest.control.ControlRecord;
 import dev.attest.control.ControlWriter;
 import dev.attest.faults.KnownBug;
@@ -125,7 +126,6 @@ class ResultAttributionTest extends LoadedFleetTestBase {
 
     /** 0.4.0 truncates a changelog without regard to the checkpoint of an idle task, which can be 10 minutes old. */
     @Test
-    @KnownBug("running copies of the idle task")
     void indexesThatAFormerReleaseHasDeletedHaltNoIdleTask() {
         truncationDelayMs = 3_600_000;
         startIdleWorker();
@@ -134,6 +134,7 @@ class ResultAttributionTest extends LoadedFleetTestBase {
         produceForOtherTask();
         crashWorker();
 
+        FormerCheckpoints.repeatLastCheckpoint(environment.cluster(), getChangelog(0));
         getChangelog(1).deleteBefore(otherEnd);
         getChangelog(0).electLeader();
         restartWorker();

@@ -19,11 +19,12 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Encodes a Java record, whose declaration is the schema: its length, and then its components in order. A reader skips
- * components that a later release has appended. Integers are zigzag varints, an enum constant is its name, and a string, a byte array, a
+ * components that a later release has appended, and an appended {@link Optional} is empty in an earlier release's bytes. Integers are zigzag varints, an enum constant is its name, and a string, a byte array, a
  * {@link List}, a {@link SortedMap} or an {@link Optional} follows its size. A value of a sealed type follows the simple
  * name of its record. No component may be null.
  */
@@ -180,8 +181,11 @@ public final class RecordCodec<T extends Record> {
                 },
                 input -> {
                     ByteReader body = input.readSizedSlice();
-                    Object[] values = codecs.stream()
-                            .map(each -> each.reader().apply(body))
+                    Object[] values = IntStream.range(0, codecs.size())
+                            .mapToObj(index -> body.getRemaining() == 0
+                                            && components.get(index).getType().equals(Optional.class)
+                                    ? Optional.empty()
+                                    : codecs.get(index).reader().apply(body))
                             .toArray();
                     return invoke(() -> constructor.newInstance(values));
                 });
