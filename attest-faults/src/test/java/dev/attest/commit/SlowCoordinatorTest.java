@@ -2,12 +2,12 @@ package dev.attest.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.attest.faults.KnownBug;
 import dev.attest.log.CoordinatorMap;
 import dev.attest.log.SessionIds;
 import dev.attest.log.TransactionWriter;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -23,11 +23,10 @@ class SlowCoordinatorTest {
     private static final TransactionWriter.Timings SLOW_TIMINGS = new TransactionWriter.Timings(0, 1, 500, 5, 500);
 
     private final Map<UUID, Set<Integer>> leaderIdsBySession = new HashMap<>();
-    private final CoordinatorBalancer balancer =
-            new CoordinatorBalancer(() -> leaderIdsBySession, UUID::toString, new SplittableRandom(1));
+    private final CoordinatorBalancer balancer = new CoordinatorBalancer(
+            () -> leaderIdsBySession, sessionId -> List.of(), UUID::toString, new SplittableRandom(1));
 
     @Test
-    @KnownBug("the session has kept its slow coordinator")
     void sessionLeavesASlowCoordinator() {
         UUID sessionId = balancer.createSessionId();
         int slowId = findCoordinatorId(sessionId);
@@ -37,8 +36,8 @@ class SlowCoordinatorTest {
                 new Class<?>[] {TransactionWriter.class},
                 (proxy, method, arguments) -> method.getName().equals("getLastTimings") ? SLOW_TIMINGS : COORDINATORS);
 
-        boolean hasRotated =
-                IntStream.range(0, 120).anyMatch(second -> balancer.recordCommit(sessionId, writer, 1_000L * second));
+        boolean hasRotated = IntStream.range(0, 120)
+                .anyMatch(second -> balancer.recordCommit(sessionId, 0, writer, 1_000L * second));
 
         assertThat(hasRotated)
                 .withFailMessage("the session has kept its slow coordinator for 120 s")

@@ -184,7 +184,7 @@ final class Committer {
             spareAvailableMs = nowMs + lastLatencyMs;
         }
         session.getRotation().recordCommit(attempt.renewalCount());
-        sessions.recordCommit(session.getId(), writer);
+        sessions.recordCommit(session.getProducers(), writer);
         trace.recordCommit(writer, attempt.writerWaitMs(), attempt.sealMs());
         return true;
     }

@@ -22,6 +22,7 @@ final class Producers {
     private final Scheduling scheduling;
     private final @Nullable CompletableFuture<?>[] preparations;
     private int turnIndex;
+    private int avoidedIndex = -1;
 
     Producers(UUID sessionId, Log log, Scheduling scheduling) {
         this.sessionId = sessionId;
@@ -51,6 +52,28 @@ final class Producers {
         return initialization.isCompletedExceptionally() ? Scheduling.describeFailure(initialization) : null;
     }
 
+    /** Returns the index of {@code writer}, which is one of these producers. */
+    int findIndex(TransactionWriter writer) {
+        return IntStream.range(0, writers.size())
+                .filter(index -> writers.get(index).join().equals(writer))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Gives all turns of the writer {@code index} to the other one. An {@code index} of -1 ends that. */
+    void setAvoidedIndex(int index) {
+        avoidedIndex = index;
+        if (turnIndex == index) {
+            passTurn();
+        }
+    }
+
+    private void passTurn() {
+        do {
+            turnIndex = (turnIndex + 1) % preparations.length;
+        } while (turnIndex == avoidedIndex);
+    }
+
     /** Returns the writer of the next regular transaction. */
     TransactionWriter getNextWriter() {
         return writers.get(turnIndex).join();
@@ -62,14 +85,14 @@ final class Producers {
             if (pollWriter(turnIndex)) {
                 return true;
             }
-            turnIndex = (turnIndex + 1) % preparations.length;
+            passTurn();
         }
         return false;
     }
 
     /** Returns whether all writers that are used in turn are ready, so that no markers of theirs are queued. */
     boolean pollAllWriters() {
-        return IntStream.range(0, preparations.length).allMatch(this::pollWriter);
+        return IntStream.range(0, preparations.length).allMatch(index -> index == avoidedIndex || pollWriter(index));
     }
 
     private boolean pollWriter(int index) {
@@ -85,15 +108,15 @@ final class Producers {
     long computeQueueDelayMs() {
         long totalMs = 0;
         for (int index = 0; index < preparations.length; index++) {
-            totalMs += writers.get(index).join().getMarkerQueueDelayMs();
+            totalMs += index == avoidedIndex ? 0 : writers.get(index).join().getMarkerQueueDelayMs();
         }
-        return totalMs / preparations.length;
+        return totalMs / (avoidedIndex < 0 ? preparations.length : preparations.length - 1);
     }
 
     /** Notes that the next writer has started a transaction. */
     void advanceTurn() {
         preparations[turnIndex] = null;
-        turnIndex = (turnIndex + 1) % preparations.length;
+        passTurn();
     }
 
     /** Requires {@link #FULL_COUNT} producers, which an operator's session lacks. */

@@ -48,9 +48,12 @@ public final class SessionManager {
     }
 
     /** Only a session that commits can complete a rotation. */
-    void recordCommit(UUID sessionId, TransactionWriter writer) {
+    void recordCommit(Producers producers, TransactionWriter writer) {
         isRotationRequested |= writer.isNearLastEpoch() || scheduling.getNowMs() - creationMs > MAX_PRODUCER_AGE_MS;
-        isRotationRequested = isRotationRequested || balancer.recordCommit(sessionId, writer, scheduling.getNowMs());
+        isRotationRequested = isRotationRequested
+                || balancer.recordCommit(
+                        producers.getSessionId(), producers.findIndex(writer), writer, scheduling.getNowMs());
+        producers.setAvoidedIndex(balancer.getAvoidedIndex(producers.getSessionId()));
     }
 
     /** Starts a session or advances its rotation. {@code isIdle} says that no transaction is in flight. */

@@ -70,7 +70,10 @@ final class TaskLoop extends Loop {
                 context.log(),
                 this,
                 new CoordinatorBalancer(
-                        this::findLeaderIdsBySession, context.program().getTopics()::getTransactionalId, random));
+                        this::findLeaderIdsBySession,
+                        this::listTaskReplicas,
+                        context.program().getTopics()::getTransactionalId,
+                        random));
         ownerMemory = CommitMemory.createForOwners(context.directory()::isMemtableMemoryExhausted);
         standbyMemory = new CommitMemory(context.directory()::isMemtableMemoryExhausted);
         cycle = new CommitCycle(
@@ -136,6 +139,18 @@ final class TaskLoop extends Loop {
             }
         }
         return leaderIds;
+    }
+
+    /** Returns the replicas of the changelog partitions that {@code sessionId} has claimed. */
+    private List<List<Integer>> listTaskReplicas(UUID sessionId) {
+        List<List<Integer>> replicas = context.monitor().getChangelog().replicas();
+        return tasks.stream()
+                .map(hosted -> hosted.task.getPartition())
+                .filter(partition -> partition < replicas.size()
+                        && context.ownership().control().getTask(partition).claims().stream()
+                                .anyMatch(claim -> claim.value().sessionId().equals(sessionId)))
+                .map(replicas::get)
+                .toList();
     }
 
     private void stepTasks() {

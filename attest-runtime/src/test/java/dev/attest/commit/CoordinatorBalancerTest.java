@@ -31,8 +31,8 @@ class CoordinatorBalancerTest {
     private long nowMs;
 
     private final class Member {
-        final CoordinatorBalancer balancer =
-                new CoordinatorBalancer(() -> leaderIdsBySession, UUID::toString, new SplittableRandom(members.size()));
+        final CoordinatorBalancer balancer = new CoordinatorBalancer(
+                () -> leaderIdsBySession, sessionId -> List.of(), UUID::toString, new SplittableRandom(members.size()));
         UUID sessionId = balancer.createSessionId();
         UUID nextId;
         long claimMs;
@@ -122,7 +122,7 @@ class CoordinatorBalancerTest {
         int rotationCount = 0;
         for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += PERIOD_MS) {
             for (Member member : members) {
-                if (member.nextId == null && member.balancer.recordCommit(member.sessionId, writer, nowMs)) {
+                if (member.nextId == null && member.balancer.recordCommit(member.sessionId, 0, writer, nowMs)) {
                     member.nextId = member.balancer.createSessionId();
                     member.claimMs = nowMs + CLAIM_DELAY_MS;
                     rotationCount++;

@@ -54,7 +54,11 @@ final class FakeThread extends FakeHost implements Participant, CommitListener {
                 new SessionManager(
                         log,
                         this,
-                        new CoordinatorBalancer(() -> leaderIdsBySession, UUID::toString, new SplittableRandom(1))),
+                        new CoordinatorBalancer(
+                                () -> leaderIdsBySession,
+                                sessionId -> List.of(),
+                                UUID::toString,
+                                new SplittableRandom(1))),
                 this,
                 new WorkerSettings(
                         "app", "", "", 1, 0, INTERVAL_MS, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),

@@ -147,7 +147,11 @@ class ClaimRenewalTest {
     private final class Owner extends Loop implements Participant {
         final ControlReader control = new ControlReader(log, CONTROL, this);
         final CommitCycle cycle = new CommitCycle(
-                new SessionManager(log, this, new CoordinatorBalancer(Map::of, UUID::toString, scheduler.getRandom())),
+                new SessionManager(
+                        log,
+                        this,
+                        new CoordinatorBalancer(
+                                Map::of, sessionId -> List.of(), UUID::toString, scheduler.getRandom())),
                 log.openReader(LogReader.Purpose.INPUT),
                 new WorkerSettings(
                         "app", "", "", 1, 0, 100, 1 << 20, 200, 1_000, 10_000, 0, 30_000, FeatureLevel.LATEST),

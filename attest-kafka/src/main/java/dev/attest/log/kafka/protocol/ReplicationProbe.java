@@ -47,9 +47,11 @@ final class ReplicationProbe {
     /** {@link #readEpoch} has found an epoch in {@code response}. */
     static CoordinatorMap readCoordinatorMap(AbstractResponse response) {
         var topic = ((MetadataResponse) response).data().topics().find(Topic.TRANSACTION_STATE_TOPIC_NAME);
-        return new CoordinatorMap(topic.partitions().stream()
+        return CoordinatorMap.fromReplicas(topic.partitions().stream()
                 .sorted(Comparator.comparingInt(partition -> partition.partitionIndex()))
-                .map(partition -> partition.replicaNodes().stream().findFirst().orElse(partition.leaderId()))
+                .map(partition -> partition.replicaNodes().isEmpty()
+                        ? List.of(partition.leaderId())
+                        : List.copyOf(partition.replicaNodes()))
                 .toList());
     }
 
