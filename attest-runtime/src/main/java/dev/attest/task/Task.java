@@ -134,10 +134,12 @@ public final class Task {
 
     /** Returns the committed input positions of a running task, or none. */
     public Map<TopicPartition, PublishedOffset> createGroupOffsets() {
-        CommitPoint last = phase instanceof Running ? copy.getLastCommit() : null;
-        return last == null
-                ? Map.of()
-                : ((Running) phase).task().getEvidenceWriter().createGroupOffsets(last.header());
+        return phase instanceof Running running ? createGroupOffsets(running.task()) : Map.of();
+    }
+
+    private Map<TopicPartition, PublishedOffset> createGroupOffsets(ActiveTask task) {
+        CommitPoint last = copy.getLastCommit();
+        return last == null ? Map.of() : task.getEvidenceWriter().createGroupOffsets(last.header());
     }
 
     /** Returns whether the task holds nothing of its host, and detaches it if so. */
@@ -487,6 +489,7 @@ public final class Task {
     private Phase advanceSuspended(Suspended suspended, TaskHost host) {
         Suspension suspension = suspended.suspension();
         ActiveTask task = suspension.getTask();
+        boolean isClaimValid = task != null && task.getClaim().poll() != SessionClaim.Status.FAILED;
         boolean isReleased = suspension.poll();
         Fault fault = suspension.getFault();
         // No successor may follow soon.
@@ -495,6 +498,10 @@ public final class Task {
                 && (fault == null ? host.isClosing() || !hasOwner() : fault.kind() == Fault.Kind.PROCESSOR)) {
             finalAudit = task.getAudit();
             finalAudit.startFinalRound();
+            // After a failed claim, a successor can have published later positions.
+            if (isClaimValid) {
+                context.log().publishOffsets(createGroupOffsets(task));
+            }
         }
         return isReleased ? enterUnclaimed(fault, host) : phase;
     }

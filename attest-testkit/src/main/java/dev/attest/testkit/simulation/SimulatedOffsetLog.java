@@ -30,7 +30,7 @@ public final class SimulatedOffsetLog {
         deleteOffsets(partition -> true);
     }
 
-    Map<TopicPartition, PublishedOffset> getOffsets() {
+    public Map<TopicPartition, PublishedOffset> getOffsets() {
         return offsets;
     }
 
