@@ -12,10 +12,10 @@ The developers of 0.4.0 listed seven such tests. None of the failures had kept i
 | `LateRequestIT#lateCommitEndsNoLaterTransactionAndLateWriteJoinsNone` | Not run | The spare producer's request | None. The test already selects requests by client ID; the note was out of date |
 | `GroupingTest#keepsTasksOfOneBrokerTogether` | 2 of 24 runs with other seeds | Each such worker had a task with five times the base load on one of its outlying brokers. `BrokerCost` makes no swap that adds imbalance, and only exchanges one task for one, so it is a local optimum | None. The manual promises no bound, the test's is unchanged, and its own seed passes |
 | `ManyTasksTest`, seed 410004 | Not again | [Slow moves after graceful stops](changed-tests.md), which is the known issue of rolling restarts | None |
-| `RestoreSuccessionIT#exportedApplicationIsFencedAfterItsOutputIsRecreated` | 0 of 24 on three saturated cores | Unknown | None |
+| `RestoreSuccessionIT#exportedApplicationIsFencedAfterItsOutputIsRecreated` | 0 of 24 on three saturated cores; later once in CI, with its message | The worker stopped within a second of its last commit, which [never reached the consumer group](final-group-offsets.md) | The product publishes it. The test is unchanged |
 
 **Wrong guesses.**
 
 - That the recreated output's creation returns while the broker still has the old topic. In 40 deletions and creations in a row it never did.
 - That a pause of the owner just before the cut would reproduce the query's failure. That run passed, probably because the task had already returned.
-- That more starvation would show the causes. At the lowest priority on busy cores, the tests only timed out while connecting.
+- That more starvation would show the causes. At the lowest priority on busy cores, the tests only timed out while connecting. The recreated output's test needed the opposite: a machine that is fast enough to stop a worker within a second.
